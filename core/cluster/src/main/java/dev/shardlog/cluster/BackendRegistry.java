@@ -1,0 +1,78 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Shows one backend its part of the metadata. */
+public final class BackendRegistry implements Registry {
+    private final Metadata metadata;
+    private final String backend;
+    private Map<String, Member> listed = Map.of();
+    private List<Server> servers = List.of();
+
+    public BackendRegistry(Metadata metadata, String backend) {
+        this.metadata = metadata;
+        this.backend = backend;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality") // States share the map until a member changes.
+    public List<Server> servers() {
+        Map<String, Member> members = metadata.state().members();
+        if (members != listed) {
+            listed = members;
+            List<Server> latest = members.values().stream()
+                    .filter(member -> member.backend().equals(backend))
+                    .map(member -> new Server(
+                            member.name(), member.zone(), member.address(), member.incarnation(), member.liveness()))
+                    .toList();
+            servers = latest.equals(servers) ? servers : latest;
+        }
+        return servers;
+    }
+
+    @Override
+    public Fate fate(SegmentId segment) {
+        List<Shard> shards = metadata.state().shards();
+        return segment.shard() < shards.size()
+                ? shards.get(segment.shard()).chain().fate(segment)
+                : new Fate.Open();
+    }
+
+    @Override
+    public List<Linked> segments() {
+        return metadata.state().shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.backend().equals(backend))
+                .map(segment -> new Linked(segment.id(), segment.placement(), segment.fate()))
+                .toList();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        metadata.onChange(listener);
+    }
+
+    @Override
+    public CompletableFuture<Done> relocate(SegmentId segment, Placement from, Placement to) {
+        return metadata.commit(new Command.Relocate(segment, from, to)).thenApply(state -> Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Done> fence(long incarnation) {
+        return metadata.state().fences().contains(incarnation)
+                ? Done.now()
+                : metadata.commit(new Command.Fence(incarnation)).thenApply(state -> Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> isFenced(long incarnation) {
+        return metadata.sync().thenApply(state -> state.fences().contains(incarnation));
+    }
+}

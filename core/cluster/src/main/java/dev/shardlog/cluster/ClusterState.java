@@ -1,0 +1,96 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.runtime.Failure;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole of the metadata. It is immutable, so any thread may read it.
+ *
+ * @param version counts the commands applied; 0 before the cluster is created
+ * @param order the latest switch order
+ * @param fences the runs of object-log services that may confirm nothing more
+ */
+public record ClusterState(
+        long version,
+        Settings settings,
+        NavigableMap<String, BackendSpec> backends,
+        NavigableMap<String, Member> members,
+        List<Shard> shards,
+        Order order,
+        NavigableMap<String, Subscription> consumers,
+        NavigableSet<Long> fences,
+        NavigableMap<String, Stored> values) {
+    /**
+     * Identifies a switch order.
+     *
+     * @param version counts the orders
+     * @param id chosen by the sender, so that a resend is recognised
+     */
+    public record Order(long version, long id) {}
+
+    public static final ClusterState UNCREATED = new ClusterState(
+            0,
+            new Settings("", 0, 0, 0, Collections.emptyNavigableMap()),
+            Collections.emptyNavigableMap(),
+            Collections.emptyNavigableMap(),
+            List.of(),
+            new Order(0, 0),
+            Collections.emptyNavigableMap(),
+            Collections.emptyNavigableSet(),
+            Collections.emptyNavigableMap());
+
+    /** Returns the next version, or throws a {@link Failure} if the command is refused. It is deterministic. */
+    public ClusterState apply(Command command) {
+        if ((version == 0) != (command instanceof Command.Create)) {
+            throw Failure.conflict(version == 0 ? "the cluster has not been created" : "the cluster exists already");
+        }
+        Draft draft = new Draft(this);
+        command.applyTo(draft);
+        return draft.finish();
+    }
+
+    public Shard shard(int number) {
+        if (number < 0 || number >= shards.size()) {
+            throw new Failure(
+                    Failure.Kind.NOT_FOUND, "no shard " + number + "; the shards are 0-" + (shards.size() - 1));
+        }
+        return shards.get(number);
+    }
+
+    public List<Member> members(Role role) {
+        return members.values().stream().filter(member -> member.role() == role).toList();
+    }
+
+    public @Nullable Member ownerOf(int shard) {
+        return members.get(shard(shard).owner());
+    }
+
+    /** The values whose keys start with {@code prefix}. */
+    public NavigableMap<String, Stored> values(String prefix) {
+        return values.subMap(prefix, true, prefix + Character.MAX_VALUE, false);
+    }
+
+    /** The first position of a shard that some consumer still needs. */
+    public long needed(int shard) {
+        long needed = Long.MAX_VALUE;
+        for (Subscription consumer : consumers.values()) {
+            needed = Math.min(needed, consumer.positions().getOrDefault(shard, Long.MAX_VALUE));
+        }
+        return needed;
+    }
+
+    public Routes routes() {
+        List<Member> writers = members(Role.WRITER);
+        List<String> names = writers.stream().map(Member::name).toList();
+        return new Routes(
+                version,
+                writers.stream().map(Member::address).toList(),
+                shards.stream().mapToInt(shard -> names.indexOf(shard.owner())).toArray(),
+                shards.stream().mapToInt(shard -> shard.chain().epoch()).toArray());
+    }
+}

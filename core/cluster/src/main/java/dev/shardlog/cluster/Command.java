@@ -1,0 +1,220 @@
+package dev.shardlog.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Link;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A change to the {@link ClusterState}. A command may be applied twice, or long after its sender gave up, so each one
+ * carries the condition under which it is still right. One that covers many shards skips those where it is not.
+ *
+ * <p>Commands are stored, so their names, fields and meanings are a file format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+    /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */
+    void applyTo(Draft draft);
+
+    /** The first command of a cluster. Indexers hold back cleanup from the start, before they first run. */
+    record Create(Settings settings, List<BackendSpec> backends, String backend) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.settings = settings;
+            backends.forEach(spec -> draft.backends().put(spec.name(), spec));
+            List<String> indexers = settings.expected(Role.INDEXER);
+            int copies = Math.min(settings.replicas(), indexers.size());
+            indexers.forEach(name -> draft.consumers().put(name, new Subscription(0, true, new TreeMap<>())));
+            for (int number = 0; number < settings.shards(); number++) {
+                List<String> replicas = new ArrayList<>();
+                for (int copy = 0; copy < copies; copy++) {
+                    String indexer = indexers.get((number * copies + copy) % indexers.size());
+                    replicas.add(indexer);
+                    requireNonNull(draft.consumers().get(indexer)).positions().put(number, 0L);
+                }
+                draft.shards().add(new Shard(number, "", backend, backend, Chain.EMPTY, List.copyOf(replicas)));
+            }
+        }
+    }
+
+    /** A node announces a new run, in place of run {@code replaces} (0 for none). */
+    record Join(Member member, long replaces) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            Member known = draft.before.members().get(member.name());
+            long current = known == null ? 0 : known.incarnation();
+            if (current == member.incarnation()) {
+                return;
+            }
+            if (current != replaces) {
+                throw Failure.conflict("another run of " + member.name() + " joined first");
+            }
+            draft.members().put(member.name(), member);
+            if (member.role() == Role.WRITER) {
+                Ownership.restart(draft, member.name());
+                Ownership.adoptOrphans(draft);
+            }
+        }
+    }
+
+    /** The metadata leader, or an operator, judges a run of a node. A lost run stays lost. */
+    record Judge(String name, long incarnation, Liveness liveness) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            Member member = draft.before.members().get(name);
+            if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
+                draft.members().put(name, member.with(incarnation, liveness));
+                if (member.role() == Role.WRITER) {
+                    Ownership.adoptOrphans(draft);
+                }
+            }
+        }
+    }
+
+    /** The coordinator gives shards to other writers, which take them over. */
+    record Assign(List<Move> moves) implements Command {
+        /** Applies only while the shard is still in {@code epoch}. */
+        public record Move(int shard, int epoch, String to) {}
+
+        @Override
+        public void applyTo(Draft draft) {
+            for (Move move : moves) {
+                Member writer = draft.before.members().get(move.to());
+                if (writer != null && writer.up()) {
+                    draft.changeShard(
+                            move.shard(),
+                            shard -> shard.chain().epoch() == move.epoch() ? shard.ownedBy(move.to()) : shard);
+                }
+            }
+        }
+    }
+
+    /** An operator orders shards onto a backend, unless another order has come since {@code ifVersion}. */
+    record Switch(long id, long ifVersion, String to, List<Integer> shards) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            if (!draft.before.backends().containsKey(to)) {
+                throw Failure.invalid("no backend '" + to + "'; there are "
+                        + draft.before.backends().keySet());
+            }
+            if (draft.order.equals(new ClusterState.Order(ifVersion + 1, id))) {
+                return;
+            }
+            if (draft.order.version() != ifVersion) {
+                throw Failure.conflict(
+                        "the order expects version " + ifVersion + ", but the latest is " + draft.order.version());
+            }
+            draft.order = new ClusterState.Order(ifVersion + 1, id);
+            shards.forEach(number -> draft.changeShard(number, shard -> shard.heading(to, shard.target())));
+        }
+    }
+
+    /** The coordinator clears shards to move to their desired backends, as of one order. */
+    record Clear(long orderVersion, List<Integer> shards) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            if (draft.order.version() == orderVersion) {
+                shards.forEach(
+                        number -> draft.changeShard(number, shard -> shard.heading(shard.desired(), shard.desired())));
+            }
+        }
+    }
+
+    /** A writer links segments, and records which open segments have a durable checkpoint. */
+    record Extend(List<Link> links, List<SegmentId> checkpointed) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            links.forEach(link -> draft.changeChain(link.next().id().shard(), chain -> chain.link(link)));
+            checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
+        }
+    }
+
+    /** A backend has other holders for an ended segment. */
+    record Relocate(SegmentId segment, Placement from, Placement to) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.changeChain(segment.shard(), chain -> chain.relocate(segment, from, to));
+        }
+    }
+
+    /** Drops the segments before each one listed, as far as every consumer registered by now has passed them. */
+    record Trim(List<SegmentId> keep) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            keep.forEach(id -> draft.changeChain(id.shard(), chain -> chain.trim(id, draft.before.needed(id.shard()))));
+        }
+    }
+
+    /** Registers a consumer at the head of every shard, unless it is registered. */
+    record Subscribe(String name) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            NavigableMap<Integer, Long> heads = new TreeMap<>();
+            draft.before
+                    .shards()
+                    .forEach(shard -> heads.put(shard.number(), shard.chain().head()));
+            draft.consumers().putIfAbsent(name, new Subscription(draft.version(), false, heads));
+        }
+    }
+
+    /** A consumer no longer needs anything below these positions. They never move back. */
+    record Pass(String name, long generation, Map<Integer, Long> positions) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            Subscription consumer = draft.before.consumers().get(name);
+            if (consumer == null || consumer.generation() != generation) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+            }
+            NavigableMap<Integer, Long> passed = new TreeMap<>(consumer.positions());
+            passed.replaceAll((shard, position) -> Math.max(position, positions.getOrDefault(shard, 0L)));
+            draft.consumers().put(name, new Subscription(generation, consumer.indexer(), passed));
+        }
+    }
+
+    /** Removes one registration of a consumer. */
+    record Unsubscribe(String name, long generation) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.consumers()
+                    .computeIfPresent(name, (key, consumer) -> consumer.generation() == generation ? null : consumer);
+        }
+    }
+
+    /** Fences a run of an object-log service, for ever. */
+    record Fence(long incarnation) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.fences().add(incarnation);
+        }
+    }
+
+    /**
+     * Writes and removes {@link Stored} values atomically, or fails with a conflict. A resend of one that was applied
+     * also conflicts, so the sender reads the state to learn the outcome.
+     *
+     * @param expected the version that each of these keys must have; 0 for absent
+     */
+    record Put(Map<String, Long> expected, Map<String, byte[]> writes, List<String> removals) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            new TreeMap<>(expected).forEach((key, version) -> {
+                Stored stored = draft.before.values().get(key);
+                if ((stored == null ? 0 : stored.version()) != version) {
+                    throw Failure.conflict("'" + key + "' has changed");
+                }
+            });
+            removals.forEach(draft.values()::remove);
+            writes.forEach((key, bytes) -> draft.values().put(key, new Stored(draft.version(), bytes)));
+        }
+    }
+}

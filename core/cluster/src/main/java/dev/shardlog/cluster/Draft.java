@@ -1,0 +1,86 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.log.Chain;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The next state while a command builds it. Each part is copied when first changed, and shared otherwise. */
+public final class Draft {
+    final ClusterState before;
+    Settings settings;
+    ClusterState.Order order;
+    private @Nullable NavigableMap<String, BackendSpec> backends;
+    private @Nullable NavigableMap<String, Member> members;
+    private @Nullable List<Shard> shards;
+    private @Nullable NavigableMap<String, Subscription> consumers;
+    private @Nullable NavigableSet<Long> fences;
+    private @Nullable NavigableMap<String, Stored> values;
+
+    Draft(ClusterState before) {
+        this.before = before;
+        this.settings = before.settings();
+        this.order = before.order();
+    }
+
+    long version() {
+        return before.version() + 1;
+    }
+
+    NavigableMap<String, BackendSpec> backends() {
+        backends = backends == null ? new TreeMap<>(before.backends()) : backends;
+        return backends;
+    }
+
+    NavigableMap<String, Member> members() {
+        members = members == null ? new TreeMap<>(before.members()) : members;
+        return members;
+    }
+
+    List<Shard> shards() {
+        shards = shards == null ? new ArrayList<>(before.shards()) : shards;
+        return shards;
+    }
+
+    NavigableMap<String, Subscription> consumers() {
+        consumers = consumers == null ? new TreeMap<>(before.consumers()) : consumers;
+        return consumers;
+    }
+
+    NavigableSet<Long> fences() {
+        fences = fences == null ? new TreeSet<>(before.fences()) : fences;
+        return fences;
+    }
+
+    NavigableMap<String, Stored> values() {
+        values = values == null ? new TreeMap<>(before.values()) : values;
+        return values;
+    }
+
+    void changeShard(int number, UnaryOperator<Shard> change) {
+        shards().set(number, change.apply(shards().get(before.shard(number).number())));
+    }
+
+    void changeChain(int number, UnaryOperator<Chain> change) {
+        changeShard(number, shard -> shard.with(change.apply(shard.chain())));
+    }
+
+    ClusterState finish() {
+        return new ClusterState(
+                version(),
+                settings,
+                backends == null ? before.backends() : Collections.unmodifiableNavigableMap(backends),
+                members == null ? before.members() : Collections.unmodifiableNavigableMap(members),
+                shards == null ? before.shards() : Collections.unmodifiableList(shards),
+                order,
+                consumers == null ? before.consumers() : Collections.unmodifiableNavigableMap(consumers),
+                fences == null ? before.fences() : Collections.unmodifiableNavigableSet(fences),
+                values == null ? before.values() : Collections.unmodifiableNavigableMap(values));
+    }
+}

@@ -1,0 +1,32 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Condition;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's handle on the metadata store. It lives on the node's loop. */
+public interface Metadata {
+    /** The newest committed state that this node has seen. It never goes backward. Any thread may call. */
+    ClusterState state();
+
+    /** Calls the listener on the loop after {@link #state} has changed. */
+    void onChange(Runnable listener);
+
+    /**
+     * Commits a command, and returns a state that reflects it; so does {@link #state} by then. It fails with the
+     * command's refusal, or with {@code UNKNOWN} if no leader has answered within about two seconds.
+     */
+    CompletableFuture<ClusterState> commit(Command command);
+
+    /**
+     * Returns a state that reflects every command committed before this call, or fails in a passing way within about
+     * two seconds. Calls made close together share one round trip.
+     */
+    CompletableFuture<ClusterState> sync();
+
+    /** Whether a leader has answered lately. A hint only. */
+    boolean reachable();
+
+    /** What each running node last said of itself, by name. */
+    CompletableFuture<Map<String, Condition>> conditions();
+}

@@ -1,0 +1,132 @@
+package dev.shardlog.log;
+
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's log: segments that meet end to start, of which only the last is open. It is empty until the shard first
+ * has a writer. Each change returns a new chain, or this one if its condition does not hold, so a change that arrives
+ * twice or late does nothing.
+ *
+ * @param epoch rises with each new owner; only segments of this epoch can be linked
+ */
+public record Chain(int epoch, List<Segment> segments) {
+    public static final Chain EMPTY = new Chain(0, List.of());
+
+    /** The oldest position kept. */
+    public long head() {
+        return segments.isEmpty() ? 0 : segments.getFirst().start();
+    }
+
+    public @Nullable Segment open() {
+        return segments.isEmpty() ? null : segments.getLast();
+    }
+
+    public @Nullable Segment find(SegmentId id) {
+        int index = indexOf(id);
+        return index < 0 ? null : segments.get(index);
+    }
+
+    /** The last segment that starts at or below a position, or null if the position lies before the head. */
+    public @Nullable Segment covering(long position) {
+        int count = countWhile(segment -> segment.start() <= position);
+        return count == 0 ? null : segments.get(count - 1);
+    }
+
+    /**
+     * A segment outside the chain is dead once it can no longer be linked. Epochs and ids only rise, so a stale chain
+     * never calls a living segment dead, and nothing has to be registered to find orphans.
+     */
+    public Fate fate(SegmentId id) {
+        Segment linked = find(id);
+        if (linked != null) {
+            return linked.fate();
+        }
+        return id.epoch() >= epoch && follows(id) ? new Fate.Open() : new Fate.Dead();
+    }
+
+    public Chain nextEpoch() {
+        return new Chain(Math.addExact(epoch, 1), segments);
+    }
+
+    public Chain link(Link link) {
+        Segment last = open();
+        Segment next = link.next();
+        boolean fits = last == null
+                ? link.last() == null && next.start() == 0
+                : last.id().equals(link.last())
+                        && next.start() == last.positionAfter(link.end().length());
+        if (!fits || next.id().epoch() != epoch || !follows(next.id())) {
+            return this;
+        }
+        List<Segment> longer = new ArrayList<>(segments);
+        if (last != null) {
+            longer.set(longer.size() - 1, last.ended(link.end()));
+        }
+        longer.add(next);
+        return new Chain(epoch, List.copyOf(longer));
+    }
+
+    /** Records that the open segment's checkpoint is durable. */
+    public Chain checkpointed(SegmentId id) {
+        Segment last = open();
+        return last != null && last.id().equals(id) && !last.checkpointed() ? with(last.withCheckpoint()) : this;
+    }
+
+    public Chain relocate(SegmentId id, Placement from, Placement to) {
+        Segment segment = find(id);
+        return segment != null && segment.end() != null && segment.placement().equals(from)
+                ? with(segment.on(to))
+                : this;
+    }
+
+    /**
+     * Drops the segments that come before {@code keep} and end at or below {@code needed}. The newest durable
+     * checkpoint always stays, since a takeover rebuilds the producer table from it.
+     */
+    public Chain trim(SegmentId keep, long needed) {
+        int newestCheckpoint = segments.size() - 1;
+        while (newestCheckpoint > 0 && !segments.get(newestCheckpoint).checkpointed()) {
+            newestCheckpoint--;
+        }
+        int passed = countWhile(segment ->
+                segment.id().compareTo(keep) < 0 && segment.endPosition().orElse(Long.MAX_VALUE) <= needed);
+        int dropped = Math.min(passed, newestCheckpoint);
+        return dropped <= 0 ? this : new Chain(epoch, List.copyOf(segments.subList(dropped, segments.size())));
+    }
+
+    private boolean follows(SegmentId id) {
+        return segments.isEmpty() || id.compareTo(segments.getLast().id()) > 0;
+    }
+
+    private Chain with(Segment changed) {
+        List<Segment> copy = new ArrayList<>(segments);
+        copy.set(indexOf(changed.id()), changed);
+        return new Chain(epoch, List.copyOf(copy));
+    }
+
+    private int indexOf(SegmentId id) {
+        int index = countWhile(segment -> segment.id().compareTo(id) < 0);
+        return index < segments.size() && segments.get(index).id().equals(id) ? index : -1;
+    }
+
+    /** The length of the prefix for which {@code holds} is true, by binary search. */
+    private int countWhile(Predicate<Segment> holds) {
+        int low = 0;
+        int high = segments.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (holds.test(segments.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

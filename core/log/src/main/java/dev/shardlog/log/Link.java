@@ -1,0 +1,11 @@
+package dev.shardlog.log;
+
+import dev.shardlog.loglet.SegmentId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way that a chain grows: end its open segment and add the next, atomically.
+ *
+ * @param last the segment to end; null for a shard's first link
+ */
+public record Link(@Nullable SegmentId last, Segment.End end, Segment next) {}

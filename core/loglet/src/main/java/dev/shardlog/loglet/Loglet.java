@@ -1,0 +1,60 @@
+package dev.shardlog.loglet;
+
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One segment on one backend, seen from any node.
+ *
+ * <p>A segment is a run of {@link Block}s whose offsets are dense from 0. It has one appender for life, so all copies
+ * of an offset are equal. It needs no creating: it exists once something is appended to it or it is sealed. A block is
+ * <em>durable</em> when it survives power loss on every machine plus the loss of any one disk.
+ *
+ * <p><b>Trim</b> is not a call, since a call can be lost, or arrive late. A backend frees a segment when its
+ * {@link Registry} says {@link Fate.Dead}, and from then on confirms no append to it.
+ */
+public interface Loglet {
+    /** Hears of an appender's progress, on the loop, never from inside {@link Appender#append}. */
+    interface Listener {
+        /** Everything below {@code tail} is durable, and no {@link #findTail} will ever return less. Tails rise. */
+        void durable(long tail);
+
+        /** Nothing more will be confirmed, because the segment is sealed or its holders are gone. Said once. */
+        void broken(Failure cause);
+    }
+
+    /** The writing end. It batches with the node's other segments, and resends until it is confirmed or broken. */
+    interface Appender {
+        /** Takes the block at the next offset. The caller bounds what is unconfirmed. */
+        void append(Block block);
+
+        /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
+        void close();
+    }
+
+    /** Called at most once for a segment, anywhere. */
+    Appender open(Listener listener);
+
+    /**
+     * Ensures for ever that nothing is confirmed beyond the tail that {@link #findTail} can then find, whoever restarts
+     * with whatever disk. Anyone may call it, any number of times, even before the first append. It fails in a passing
+     * way, within seconds, if too little of the backend answers.
+     */
+    CompletableFuture<Done> seal();
+
+    /**
+     * After {@link #seal} has succeeded here, returns an offset at the edge of a block such that every block ever
+     * confirmed lies below it, and every block below it is durable, by repair if need be. Two calls may differ on
+     * unconfirmed blocks. While it cannot tell, it fails in a passing way and says what it waits for.
+     */
+    CompletableFuture<Long> findTail();
+
+    /**
+     * Returns consecutive blocks, starting with the one that covers {@code offset}: at least one, none that starts at
+     * or after {@code limit}, and little more than {@code maxBytes}. The caller knows that all below {@code limit} is
+     * durable, so a missing or damaged block is a passing failure, or {@code GONE} if the segment is dead.
+     */
+    CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes);
+}

@@ -1,0 +1,48 @@
+package dev.shardlog.loglet;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** All that a backend's servers and clients know of the cluster. Answers may be stale, but never go backward. */
+public interface Registry {
+    /** How a server is doing. Only {@code LOST} may carry safety. */
+    enum Liveness {
+        UP,
+        /** Its heartbeats have stopped. */
+        DOWN,
+        /** An operator has declared that this run and its disk will never answer again. */
+        LOST
+    }
+
+    /** The latest run of one of the backend's servers. */
+    record Server(String name, String zone, Address address, long incarnation, Liveness liveness) {
+        public Placement.Holder holder() {
+            return new Placement.Holder(name, incarnation);
+        }
+    }
+
+    /** A segment that some chain contains. */
+    record Linked(SegmentId id, Placement placement, Fate fate) {}
+
+    /** Sorted by name. The same list is returned until a server changes. */
+    List<Server> servers();
+
+    Fate fate(SegmentId segment);
+
+    /** Every linked segment on this backend. It takes time in proportion to their number. */
+    List<Linked> segments();
+
+    /** Calls the listener on the loop whenever any answer here may have changed. */
+    void onChange(Runnable listener);
+
+    /** Records other holders for an ended segment, unless its holders are no longer {@code from}. */
+    CompletableFuture<Done> relocate(SegmentId segment, Placement from, Placement to);
+
+    /** Stores a permanent fence against a run of a server. */
+    CompletableFuture<Done> fence(long incarnation);
+
+    /** Sees every fence stored before this call began, or fails in a passing way. Calls are batched. */
+    CompletableFuture<Boolean> isFenced(long incarnation);
+}

@@ -1,0 +1,64 @@
+package dev.shardlog.protocol;
+
+import dev.shardlog.runtime.Request;
+import java.util.List;
+
+/** Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can. */
+public record Append(byte[] entries) implements Request<Append.Answers>, Request.FromClient {
+    /** What became of an entry. */
+    public enum Verdict {
+        /** It is durable, now or from an earlier attempt. */
+        LOGGED,
+        /** The writer does not own the shard. An earlier attempt may be in the log. */
+        MOVED,
+        /** The shard is being taken over, or its log is slow. It may be logged later. */
+        DELAYED,
+        /** The writer's queues are full. */
+        OVERLOADED,
+        /** The producer's previous entry has not arrived. */
+        OUT_OF_ORDER,
+        /** The sequence is an old one, or was used for other content. */
+        CONFLICT,
+        /** The shard has forgotten producers as old as this one. */
+        EXPIRED
+    }
+
+    /**
+     * Answers to some of the entries.
+     *
+     * @param fields {@link #FIELDS} numbers for each: its place in the request, its verdict, and, if it is logged, its
+     *     first position and its timestamp
+     */
+    public record Answers(long[] fields) {
+        public static final int FIELDS = 4;
+        private static final List<Verdict> VERDICTS = List.of(Verdict.values());
+
+        @SuppressWarnings("EnumOrdinal") // Verdicts are only ever added at the end.
+        public static void put(long[] fields, int answer, int entry, Verdict verdict, long position, long timestamp) {
+            fields[answer * FIELDS] = entry;
+            fields[answer * FIELDS + 1] = verdict.ordinal();
+            fields[answer * FIELDS + 2] = position;
+            fields[answer * FIELDS + 3] = timestamp;
+        }
+
+        public int count() {
+            return fields.length / FIELDS;
+        }
+
+        public int entry(int answer) {
+            return (int) fields[answer * FIELDS];
+        }
+
+        public Verdict verdict(int answer) {
+            return VERDICTS.get((int) fields[answer * FIELDS + 1]);
+        }
+
+        public long position(int answer) {
+            return fields[answer * FIELDS + 2];
+        }
+
+        public long timestamp(int answer) {
+            return fields[answer * FIELDS + 3];
+        }
+    }
+}

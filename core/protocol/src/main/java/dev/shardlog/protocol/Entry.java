@@ -1,0 +1,183 @@
+package dev.shardlog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One request's writes to one shard. They are logged together or not at all. This is a view of the bytes, which a
+ * client encodes once and the log keeps unchanged.
+ *
+ * <pre>
+ * entry: 0      4         5       9          25         33       37      41    45
+ *        | size | version | shard | producer | sequence | window | count | crc | writes
+ * write: | op:1 | index size:1 | id size:2 | doc size:4 | conditions size:2 | index | id | doc | conditions
+ * </pre>
+ *
+ * The CRC-32C covers the writes, and also tells a resend from other content. {@code window} is 0 for a producer that
+ * sends one request at a time, whose sequences in one shard have gaps. A pipelining producer numbers its entries in
+ * each shard 1, 2, 3, so that a gap shows, and its window counts the entries that it may still resend, this one
+ * included.
+ */
+public final class Entry {
+    private static final byte VERSION = 1;
+    private static final int VERSION_AT = 4;
+    private static final int SHARD_AT = 5;
+    private static final int PRODUCER_AT = 9;
+    private static final int SEQUENCE_AT = 25;
+    private static final int WINDOW_AT = 33;
+    private static final int COUNT_AT = 37;
+    private static final int CRC_AT = 41;
+    private static final int HEADER_BYTES = 45;
+    private static final int WRITE_HEADER_BYTES = 10;
+
+    private final byte[] array;
+    private final int at;
+
+    private Entry(byte[] array, int at) {
+        this.array = array;
+        this.at = at;
+    }
+
+    /** Encodes writes that have passed {@link WriteRules}. The entry must be {@link #number}ed before it is sent. */
+    public static Entry of(int shard, List<Write> writes) {
+        byte[][] names = new byte[2 * writes.size()][];
+        int size = HEADER_BYTES;
+        for (int i = 0; i < writes.size(); i++) {
+            Write write = writes.get(i);
+            names[2 * i] = write.index().getBytes(UTF_8);
+            names[2 * i + 1] = write.id().getBytes(UTF_8);
+            size += sizeOf(names[2 * i].length, names[2 * i + 1].length, write);
+        }
+        ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
+        for (int i = 0; i < writes.size(); i++) {
+            Write write = writes.get(i);
+            out.put(write.op().code()).put((byte) names[2 * i].length).putChar((char) names[2 * i + 1].length);
+            out.putInt(write.doc().length).putChar((char) write.conditions().length);
+            out.put(names[2 * i]).put(names[2 * i + 1]).put(write.doc()).put(write.conditions());
+        }
+        out.putInt(0, size).put(VERSION_AT, VERSION).putInt(SHARD_AT, shard).putInt(COUNT_AT, writes.size());
+        out.putInt(CRC_AT, Bytes.crc32c(out.array(), HEADER_BYTES, size - HEADER_BYTES));
+        return new Entry(out.array(), 0);
+    }
+
+    static int maxSizeOf(Write write) {
+        return sizeOf(write.index().length(), write.id().length(), write);
+    }
+
+    private static int sizeOf(int indexBytes, int idBytes, Write write) {
+        return WRITE_HEADER_BYTES + indexBytes + idBytes + write.doc().length + write.conditions().length;
+    }
+
+    /** Views entries that lie end to end in stored bytes, which a checksum already covers. */
+    public static List<Entry> split(byte[] array, int from, int limit) {
+        List<Entry> entries = new ArrayList<>();
+        int at = from;
+        while (at < limit) {
+            int size = limit - at < HEADER_BYTES ? 0 : Bytes.getInt(array, at);
+            if (size < HEADER_BYTES || size > limit - at || array[at + VERSION_AT] != VERSION) {
+                throw Failure.invalid("a malformed entry");
+            }
+            entries.add(new Entry(array, at));
+            at += size;
+        }
+        return entries;
+    }
+
+    /** Refuses an entry from a client unless readers will be able to decode it. */
+    public void verify(int shards) {
+        int limit = at + size();
+        int next = at + HEADER_BYTES;
+        int found = 0;
+        while (limit - next >= WRITE_HEADER_BYTES) {
+            Op.coded(array[next]);
+            long length = WRITE_HEADER_BYTES
+                    + Byte.toUnsignedLong(array[next + 1])
+                    + charAt(next + 2)
+                    + Integer.toUnsignedLong(Bytes.getInt(array, next + 4))
+                    + charAt(next + 8);
+            if (length > limit - next) {
+                break;
+            }
+            next += (int) length;
+            found++;
+        }
+        boolean sound = next == limit
+                && found > 0
+                && found == count()
+                && size() <= Limits.REQUEST_BYTES + Limits.REQUEST_BYTES / 2
+                && shard() >= 0
+                && shard() < shards
+                && sequence() > 0
+                && window() >= 0
+                && window() <= Limits.PIPELINE_DEPTH
+                && checksum() == Bytes.crc32c(array, at + HEADER_BYTES, size() - HEADER_BYTES);
+        if (!sound) {
+            throw Failure.invalid("a malformed entry");
+        }
+    }
+
+    /** Sets who sends the entry, and as what. */
+    public void number(ProducerId producer, long sequence, int window) {
+        Bytes.putLong(array, at + PRODUCER_AT, producer.issuedMicros());
+        Bytes.putLong(array, at + PRODUCER_AT + 8, producer.nonce());
+        Bytes.putLong(array, at + SEQUENCE_AT, sequence);
+        Bytes.putInt(array, at + WINDOW_AT, window);
+    }
+
+    public List<Write> writes() {
+        ByteBuffer in = ByteBuffer.wrap(array, at + HEADER_BYTES, size() - HEADER_BYTES);
+        List<Write> writes = new ArrayList<>(count());
+        while (in.hasRemaining()) {
+            Op op = Op.coded(in.get());
+            byte[] index = new byte[Byte.toUnsignedInt(in.get())];
+            byte[] id = new byte[in.getChar()];
+            byte[] doc = new byte[in.getInt()];
+            byte[] conditions = new byte[in.getChar()];
+            in.get(index).get(id).get(doc).get(conditions);
+            writes.add(new Write(op, new String(index, UTF_8), new String(id, UTF_8), doc, conditions));
+        }
+        return writes;
+    }
+
+    private int charAt(int index) {
+        return (Byte.toUnsignedInt(array[index]) << 8) | Byte.toUnsignedInt(array[index + 1]);
+    }
+
+    public int size() {
+        return Bytes.getInt(array, at);
+    }
+
+    public int shard() {
+        return Bytes.getInt(array, at + SHARD_AT);
+    }
+
+    public ProducerId producer() {
+        return new ProducerId(Bytes.getLong(array, at + PRODUCER_AT), Bytes.getLong(array, at + PRODUCER_AT + 8));
+    }
+
+    public long sequence() {
+        return Bytes.getLong(array, at + SEQUENCE_AT);
+    }
+
+    public int window() {
+        return Bytes.getInt(array, at + WINDOW_AT);
+    }
+
+    /** How many writes it holds, and so how many positions it takes. */
+    public int count() {
+        return Bytes.getInt(array, at + COUNT_AT);
+    }
+
+    public int checksum() {
+        return Bytes.getInt(array, at + CRC_AT);
+    }
+
+    public void copyTo(ByteBuffer target) {
+        target.put(array, at, size());
+    }
+}

@@ -1,0 +1,16 @@
+package dev.shardlog.protocol;
+
+/** The sizes past which a write is refused. */
+public final class Limits {
+    public static final int INDEX_NAME_BYTES = 255;
+    public static final int ID_BYTES = 512;
+    public static final int DOCUMENT_BYTES = 1 << 20;
+    public static final int DOCUMENT_DEPTH = 20;
+    public static final int REQUEST_BYTES = 16 << 20;
+    public static final int REQUEST_WRITES = 100_000;
+
+    /** How many entries one producer may have unanswered in one shard. */
+    public static final int PIPELINE_DEPTH = 1024;
+
+    private Limits() {}
+}

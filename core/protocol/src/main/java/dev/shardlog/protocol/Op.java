@@ -1,0 +1,49 @@
+package dev.shardlog.protocol;
+
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.Locale;
+
+/** What a write does to its document. */
+public enum Op {
+    /** Replaces the document, or creates it. */
+    UPSERT(1),
+    /** Merges fields into the document, if it exists. */
+    SET(2),
+    /** Adds to numbers in the document, if it exists. */
+    ADD(3),
+    DELETE(4);
+
+    private static final List<Op> ALL = List.of(values());
+
+    private final byte code;
+
+    Op(int code) {
+        this.code = (byte) code;
+    }
+
+    /** The name that the HTTP API uses. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public static Op labelled(String label) {
+        for (Op op : ALL) {
+            if (op.label().equals(label)) {
+                return op;
+            }
+        }
+        throw Failure.invalid("unknown op '" + label + "'; use upsert, set, add or delete");
+    }
+
+    byte code() {
+        return code;
+    }
+
+    static Op coded(byte code) {
+        if (code < 1 || code > ALL.size()) {
+            throw Failure.invalid("unknown op code " + code);
+        }
+        return ALL.get(code - 1);
+    }
+}

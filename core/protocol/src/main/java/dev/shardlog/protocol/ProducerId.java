@@ -1,0 +1,27 @@
+package dev.shardlog.protocol;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.HexFormat;
+
+/**
+ * Names a source of numbered requests. Anyone can make one, with no help from the cluster. It carries its issue time,
+ * so a shard that has forgotten old producers can refuse them rather than take them for new.
+ */
+public record ProducerId(long issuedMicros, long nonce) {
+    public static ProducerId issue(Loop loop) {
+        return new ProducerId(loop.wallMicros(), loop.random().nextLong());
+    }
+
+    public static ProducerId parse(String text) {
+        if (!text.matches("[0-9a-f]{32}")) {
+            throw Failure.invalid("'" + text + "' is not a producer; get one from POST /_log/producers");
+        }
+        return new ProducerId(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().toHexDigits(issuedMicros) + HexFormat.of().toHexDigits(nonce);
+    }
+}

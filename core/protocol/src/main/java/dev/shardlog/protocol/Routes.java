@@ -1,0 +1,22 @@
+package dev.shardlog.protocol;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+
+/**
+ * Which writer takes each shard's writes. A stale copy costs a resend, never a wrong answer.
+ *
+ * @param version rises with the cluster's state
+ * @param writers every writer; any of them answers a {@link Lookup}
+ * @param owners for each shard, its place in {@code writers}, or -1
+ * @param epochs for each shard, a number that rises whenever it is taken over
+ */
+public record Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
+    /** Asks a writer for its routes. */
+    public record Lookup() implements Request<Routes>, Request.FromClient {}
+
+    public int shards() {
+        return owners.length;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.shardlog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.runtime.Bytes;
+
+/**
+ * One command on one document.
+ *
+ * @param doc a JSON object in UTF-8; empty for a delete
+ * @param conditions when the write applies, in a form that only indexers read; empty if it always does
+ */
+public record Write(Op op, String index, String id, byte[] doc, byte[] conditions) {
+    private static final byte[] NONE = {};
+
+    public static Write of(Op op, String index, String id, byte[] doc) {
+        return new Write(op, index, id, doc, NONE);
+    }
+
+    public static Write upsert(String index, String id, String json) {
+        return of(Op.UPSERT, index, id, json.getBytes(UTF_8));
+    }
+
+    public static Write set(String index, String id, String json) {
+        return of(Op.SET, index, id, json.getBytes(UTF_8));
+    }
+
+    public static Write add(String index, String id, String json) {
+        return of(Op.ADD, index, id, json.getBytes(UTF_8));
+    }
+
+    public static Write delete(String index, String id) {
+        return of(Op.DELETE, index, id, NONE);
+    }
+
+    /** The shard of a document. Stored data depends on this function, so it never changes. */
+    public static int shardOf(String index, String id, int shards) {
+        byte[] key = (index + '/' + id).getBytes(UTF_8);
+        // A CRC is linear, so ids that count upward need mixing; the product's high half has it.
+        long mixed = (Integer.toUnsignedLong(Bytes.crc32c(key, 0, key.length)) * 0x9E3779B97F4A7C15L) >>> 32;
+        return (int) ((mixed * shards) >>> 32);
+    }
+
+    public int shard(int shards) {
+        return shardOf(index, id, shards);
+    }
+}

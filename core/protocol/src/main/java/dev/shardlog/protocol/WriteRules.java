@@ -1,0 +1,108 @@
+package dev.shardlog.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/** Decides which writes may enter the log. Each refusal is a {@link Failure} that names its cause. */
+public final class WriteRules {
+    private static final Pattern INDEX_NAME = Pattern.compile("(?!\\.\\.?$)[^_+\\-][^\\p{Cntrl}]*");
+    private static final Pattern FORBIDDEN_IN_INDEX = Pattern.compile("[\\p{Lu}\\p{Cntrl}\\\\/*?\"<>|,#: ]");
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(Limits.DOCUMENT_DEPTH)
+                    .build())
+            .build();
+
+    private WriteRules() {}
+
+    /** Checks the writes of one request. */
+    public static void check(List<Write> writes) {
+        if (writes.size() > Limits.REQUEST_WRITES) {
+            throw tooLarge("a request", writes.size(), Limits.REQUEST_WRITES, "writes");
+        }
+        long bytes = 0;
+        String checkedIndex = null;
+        for (Write write : writes) {
+            if (!write.index().equals(checkedIndex)) {
+                checkIndex(write.index());
+                checkedIndex = write.index();
+            }
+            checkId(write.id());
+            checkDocument(write);
+            bytes += Entry.maxSizeOf(write);
+        }
+        if (bytes > Limits.REQUEST_BYTES) {
+            throw tooLarge("a request", bytes, Limits.REQUEST_BYTES, "bytes");
+        }
+    }
+
+    public static void checkIndex(String index) {
+        if (!INDEX_NAME.matcher(index).matches()
+                || FORBIDDEN_IN_INDEX.matcher(index).find()
+                || index.getBytes(UTF_8).length > Limits.INDEX_NAME_BYTES) {
+            throw Failure.invalid("invalid index name '" + index + "': it must be lower case, have 1 to "
+                    + Limits.INDEX_NAME_BYTES + " bytes, not start with _, - or +, and not hold a space or any of"
+                    + " \\/*?\"<>|,#:");
+        }
+    }
+
+    private static void checkId(String id) {
+        byte[] bytes = id.getBytes(UTF_8);
+        if (bytes.length == 0 || bytes.length > Limits.ID_BYTES) {
+            throw Failure.invalid("an id must have 1 to " + Limits.ID_BYTES + " bytes, not " + bytes.length);
+        }
+        if (!new String(bytes, UTF_8).equals(id)) {
+            throw Failure.invalid("an id must be valid Unicode");
+        }
+    }
+
+    private static void checkDocument(Write write) {
+        byte[] doc = write.doc();
+        if (write.op() == Op.DELETE) {
+            if (doc.length > 0) {
+                throw invalid(write, "a delete takes no doc");
+            }
+            return;
+        }
+        if (doc.length > Limits.DOCUMENT_BYTES) {
+            throw tooLarge("document '" + write.id() + "'", doc.length, Limits.DOCUMENT_BYTES, "bytes");
+        }
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), doc)) {
+            if (parser.nextToken() != JsonToken.START_OBJECT) {
+                throw invalid(write, "doc must be a JSON object");
+            }
+            if (write.op() == Op.ADD) {
+                while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+                    if (!parser.nextToken().isNumeric()) {
+                        throw invalid(write, "add needs a number for '" + parser.currentName() + "'");
+                    }
+                }
+            } else {
+                parser.skipChildren();
+            }
+            if (parser.nextToken() != null) {
+                throw invalid(write, "text follows the end of doc");
+            }
+        } catch (JacksonException malformed) {
+            throw invalid(write, "malformed JSON: " + malformed.getOriginalMessage());
+        }
+    }
+
+    private static Failure invalid(Write write, String cause) {
+        return Failure.invalid("document '" + write.id() + "': " + cause);
+    }
+
+    private static Failure tooLarge(String what, long size, int limit, String unit) {
+        return new Failure(Failure.Kind.TOO_LARGE, what + " has " + size + " " + unit + "; the limit is " + limit);
+    }
+}

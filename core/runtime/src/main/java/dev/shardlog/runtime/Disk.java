@@ -1,0 +1,61 @@
+package dev.shardlog.runtime;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One flat folder of files. Calls block, so they belong on a {@link Worker}, or in start-up.
+ *
+ * <p>Only what was synced survives a power loss: other writes may be lost or torn in any order, and so may creates,
+ * renames and deletes until {@link #syncFolder}. A write to a full disk throws a {@link Failure} of kind
+ * {@code OVERLOADED}, and may be partly done. An {@link IOException} is fatal.
+ */
+public interface Disk {
+    /** An open file. Different workers may read and write it at once. */
+    interface File extends AutoCloseable {
+        long size() throws IOException;
+
+        /** Reads until the buffer is full or the file ends. */
+        void read(long offset, ByteBuffer into) throws IOException;
+
+        /** Writes all that remains in the buffer. */
+        void write(long offset, ByteBuffer from) throws IOException;
+
+        void truncate(long size) throws IOException;
+
+        /** Makes the contents and the size durable. */
+        void sync() throws IOException;
+
+        @Override
+        void close() throws IOException;
+    }
+
+    /** The names of all files, sorted. */
+    List<String> list() throws IOException;
+
+    /** Opens a file, creating it if it is absent. */
+    File open(String name) throws IOException;
+
+    /** Atomically replaces {@code to}. */
+    void rename(String from, String to) throws IOException;
+
+    /** Does nothing if the file is absent. */
+    void delete(String name) throws IOException;
+
+    void syncFolder() throws IOException;
+
+    long freeBytes() throws IOException;
+
+    /** Durably replaces a file, so that a crash leaves all of the old contents or all of the new. */
+    default void replace(String name, byte[] contents) throws IOException {
+        String draft = name + ".draft";
+        try (File file = open(draft)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(contents));
+            file.sync();
+        }
+        rename(draft, name);
+        syncFolder();
+    }
+}

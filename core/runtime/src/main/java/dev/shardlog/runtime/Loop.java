@@ -1,0 +1,113 @@
+package dev.shardlog.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The one thread that owns a node's protocol state, with its clocks and randomness. */
+public interface Loop extends Executor {
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Monotonic time, comparable only on this loop. */
+    long nowNs();
+
+    /** Microseconds since 1970. It may jump either way, so it never carries safety. */
+    long wallMicros();
+
+    RandomGenerator random();
+
+    /** Runs a task after the input that is ready now, which makes it the place to flush a batch. Any thread may call. */
+    @Override
+    void execute(Runnable task);
+
+    Timer schedule(Duration delay, Runnable task);
+
+    /** Stops the node because of a broken invariant or a failed disk. */
+    void fail(Throwable cause);
+
+    /** Returns a new lane for blocking work. */
+    Worker worker(String name);
+
+    default boolean hasElapsed(long sinceNs, Duration period) {
+        return nowNs() - sinceNs >= period.toNanos();
+    }
+
+    /** Runs a task with {@code period} between runs, for as long as the node lives. */
+    default void every(Duration period, Runnable task) {
+        schedule(period, () -> {
+            task.run();
+            every(period, task);
+        });
+    }
+
+    default CompletableFuture<Done> sleep(Duration delay) {
+        CompletableFuture<Done> woken = new CompletableFuture<>();
+        schedule(delay, () -> woken.complete(Done.DONE));
+        return woken;
+    }
+
+    /** Ends a chain of futures. An exception from either callback, or one that is no {@link Failure}, stops the node. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The stage cannot fail: its action catches everything.
+    default <T> void when(CompletableFuture<T> future, Consumer<? super T> succeeded, Consumer<Failure> failed) {
+        future.handle((value, error) -> {
+            try {
+                if (error == null) {
+                    succeeded.accept(value);
+                } else {
+                    failed.accept(Failure.of(error));
+                }
+            } catch (Throwable fatal) {
+                fail(fatal);
+            }
+            return Done.DONE;
+        });
+    }
+
+    /** Ends a chain whose result and {@link Failure} do not matter, because a later round repeats it. */
+    default void detach(CompletableFuture<?> future) {
+        when(future, value -> {}, failure -> {});
+    }
+
+    /** Fails with {@link Failure.Kind#UNKNOWN} if {@code future} takes longer than {@code limit}. */
+    default <T> CompletableFuture<T> within(Duration limit, String what, CompletableFuture<T> future) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Timer timer = schedule(limit, () -> result.completeExceptionally(Failure.unknown(what + " timed out")));
+        when(
+                future,
+                value -> {
+                    timer.cancel();
+                    result.complete(value);
+                },
+                failure -> {
+                    timer.cancel();
+                    result.completeExceptionally(failure);
+                });
+        return result;
+    }
+
+    /** Repeats an attempt, with a pause between, while it fails in a passing way and is still {@code wanted}. */
+    default <T> CompletableFuture<T> retry(
+            Duration pause, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        new Runnable() {
+            @Override
+            public void run() {
+                when(attempt.get(), result::complete, failure -> {
+                    if (failure.isPassing() && wanted.getAsBoolean()) {
+                        schedule(pause, this);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                });
+            }
+        }.run();
+        return result;
+    }
+}

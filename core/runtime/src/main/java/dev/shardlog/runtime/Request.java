@@ -1,0 +1,11 @@
+package dev.shardlog.runtime;
+
+/**
+ * A message whose answer is an {@code R}. Requests are records that implement this interface directly, and they and
+ * their answers are never changed once sent. The simple class name identifies one on the wire.
+ */
+@SuppressWarnings("UnusedTypeParameter") // Network and Wire read it.
+public interface Request<R> {
+    /** Marks the requests that a client's token allows. All others need the nodes' secret. */
+    interface FromClient {}
+}

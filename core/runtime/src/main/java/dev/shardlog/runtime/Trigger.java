@@ -1,0 +1,39 @@
+package dev.shardlog.runtime;
+
+import java.time.Duration;
+
+/** Runs a task once on the loop, however often it is asked for before then. This is how batches form. */
+public final class Trigger {
+    private final Loop loop;
+    private final long minGapNs;
+    private final Runnable task;
+    private boolean armed;
+    private long earliestNs;
+
+    /** Runs are at least {@code minGap} apart, so a lone request is served at once and a stream is batched. */
+    public Trigger(Loop loop, Duration minGap, Runnable task) {
+        this.loop = loop;
+        this.minGapNs = minGap.toNanos();
+        this.task = task;
+        this.earliestNs = loop.nowNs();
+    }
+
+    public void request() {
+        if (armed) {
+            return;
+        }
+        armed = true;
+        long waitNs = earliestNs - loop.nowNs();
+        if (waitNs > 0) {
+            loop.schedule(Duration.ofNanos(waitNs), this::run);
+        } else {
+            loop.execute(this::run);
+        }
+    }
+
+    private void run() {
+        armed = false;
+        earliestNs = loop.nowNs() + minGapNs;
+        task.run();
+    }
+}

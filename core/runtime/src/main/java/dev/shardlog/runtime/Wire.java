@@ -1,0 +1,70 @@
+package dev.shardlog.runtime;
+
+import java.io.OutputStream;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/**
+ * Encodes records as CBOR, for messages and for stored state. Fields go by name, so a later version may add some. Bulk
+ * data travels in {@code byte[]} fields that have layouts of their own.
+ */
+public final class Wire {
+    private static final ObjectMapper CBOR = CBORMapper.builder()
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .build();
+
+    private static final ClassValue<Type> ANSWER_TYPES = new ClassValue<>() {
+        @Override
+        protected Type computeValue(Class<?> request) {
+            for (Type implemented : request.getGenericInterfaces()) {
+                if (implemented instanceof ParameterizedType type
+                        && type.getRawType().equals(Request.class)) {
+                    return type.getActualTypeArguments()[0];
+                }
+            }
+            throw new IllegalArgumentException(request + " must implement Request directly");
+        }
+    };
+
+    private Wire() {}
+
+    public static byte[] encode(Object value) {
+        return CBOR.writeValueAsBytes(value);
+    }
+
+    public static void encode(Object value, OutputStream out) {
+        CBOR.writeValue(out, value);
+    }
+
+    public static <T> T decode(byte[] bytes, Class<T> type) {
+        return type.cast(decode(bytes, 0, bytes.length, type));
+    }
+
+    /** Throws a {@link Failure} of kind {@code INVALID} unless the bytes hold such a value. */
+    public static Object decode(byte[] bytes, int offset, int length, Type type) {
+        try {
+            Object value = CBOR.readValue(bytes, offset, length, CBOR.constructType(type));
+            if (value == null) {
+                throw Failure.invalid("an empty " + type.getTypeName());
+            }
+            return value;
+        } catch (JacksonException malformed) {
+            throw Failure.invalid("a malformed " + type.getTypeName() + ": " + malformed.getOriginalMessage());
+        }
+    }
+
+    /** The {@code R} of a {@code Request<R>}. */
+    public static Type answerType(Class<?> request) {
+        return ANSWER_TYPES.get(request);
+    }
+}

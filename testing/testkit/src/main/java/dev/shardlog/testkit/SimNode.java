@@ -1,0 +1,172 @@
+package dev.shardlog.testkit;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One run of one process: its loop, its network and its disk. It can be paused, killed and have its clock stepped. */
+public final class SimNode implements Loop {
+    private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
+
+    private final World world;
+    private final String name;
+    private final SimDisk disk;
+    private final SimNetwork network;
+    private final RandomGenerator random;
+    private final List<Runnable> frozen = new ArrayList<>();
+    private Consumer<Throwable> onFatal;
+    private boolean alive = true;
+    private boolean paused;
+    private long skewMicros;
+
+    SimNode(World world, String name, SimDisk disk) {
+        this.world = world;
+        this.name = name;
+        this.disk = disk;
+        this.network = new SimNetwork(this, world.wires());
+        this.random = new SplittableRandom(world.random().nextLong());
+        this.onFatal = cause -> world.fail(name, cause);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Address address() {
+        return World.addressOf(name);
+    }
+
+    public SimNetwork network() {
+        return network;
+    }
+
+    public SimDisk disk() {
+        return disk;
+    }
+
+    public boolean alive() {
+        return alive;
+    }
+
+    /** Ends the process. Its unsynced writes stay until {@link SimDisk#losePower}. */
+    public void kill() {
+        alive = false;
+        frozen.clear();
+    }
+
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        frozen.forEach(this::execute);
+        frozen.clear();
+    }
+
+    public void skewClock(Duration offset) {
+        skewMicros = TimeUnit.MICROSECONDS.convert(offset);
+    }
+
+    /** By default a node that stops itself fails the test. */
+    public void onFatal(Consumer<Throwable> handler) {
+        onFatal = handler;
+    }
+
+    @Override
+    public long nowNs() {
+        return world.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return EPOCH_MICROS + world.nowNs() / 1000 + skewMicros;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        world.afterNs(0, () -> run(task));
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        AtomicReference<Runnable> pending = new AtomicReference<>(task);
+        world.after(
+                delay,
+                () -> run(() -> {
+                    Runnable due = pending.get();
+                    if (due != null) {
+                        due.run();
+                    }
+                }));
+        return () -> pending.set(null);
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+        if (alive) {
+            kill();
+            if (!(cause instanceof SimDisk.PowerLoss)) {
+                onFatal.accept(cause);
+            }
+        }
+    }
+
+    @Override
+    public Worker worker(String lane) {
+        return new Worker() {
+            private long freeAtNs;
+
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                CompletableFuture<T> result = new CompletableFuture<>();
+                freeAtNs = Math.max(freeAtNs, nowNs()) + disk.drawDelayNs();
+                schedule(Duration.ofNanos(freeAtNs - nowNs()), () -> perform(task, result));
+                return result;
+            }
+        };
+    }
+
+    private <T> void perform(Callable<T> task, CompletableFuture<T> result) {
+        try {
+            T value = task.call();
+            execute(() -> result.complete(value));
+        } catch (Failure expected) {
+            execute(() -> result.completeExceptionally(expected));
+        } catch (Exception fatal) {
+            fail(fatal);
+        }
+    }
+
+    /** Runs a task now as this process, unless it is dead or paused. */
+    void run(Runnable task) {
+        if (!alive) {
+            return;
+        }
+        if (paused) {
+            frozen.add(task);
+            return;
+        }
+        try {
+            task.run();
+        } catch (RuntimeException | Error fatal) {
+            fail(fatal);
+        }
+    }
+}
