@@ -23,6 +23,7 @@
     <module>core/log</module>
     <module>core/cluster</module>
     <module>core/reader</module>
+    <module>core/search</module>
     <module>client</module>
     <module>roles/metadata</module>
     <module>roles/broker</module>
@@ -162,6 +163,11 @@
       <dependency>
         <groupId>dev.shardlog</groupId>
         <artifactId>shardlog-reader</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.shardlog</groupId>
+        <artifactId>shardlog-search</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-search</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-reader</artifactId>
     </dependency>
     <dependency>
