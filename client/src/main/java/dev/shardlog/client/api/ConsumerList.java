@@ -1,0 +1,20 @@
+package dev.shardlog.client.api;
+
+import java.util.List;
+import java.util.Map;
+
+/** The answer of {@code GET /_log/consumers}. */
+public record ConsumerList(List<ConsumerView> consumers) {
+    /**
+     * One consumer that cleanup waits for.
+     *
+     * @param indexer whether it is an indexer, whose positions are those of its latest snapshots
+     * @param lag the writes between its positions and the tails; at least this many, while a tail is not known
+     * @param heldBytes the size of the ended segments that it still needs
+     * @param positions for each shard, the first position that it still needs
+     */
+    public record ConsumerView(String name, boolean indexer, long lag, long heldBytes, Map<Integer, Long> positions) {}
+
+    /** The body of {@code POST /_log/consumers/NAME/_commit}. */
+    public record Commit(Map<Integer, Long> positions) {}
+}

@@ -1,0 +1,129 @@
+package dev.shardlog.client.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.runtime.Failure;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One node's base URL, and whether it answers.
+ *
+ * <p>A slow request proves nothing about its node, so it only prompts a cheap probe. If the probe goes unanswered too,
+ * the node is hung: its requests fail at once, and it is shunned until a later probe succeeds.
+ */
+final class Endpoint {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final long PROBE_GAP_NS = Duration.ofMillis(250).toNanos();
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(250);
+
+    private final HttpClient http;
+    private final String base;
+    private final boolean alone;
+    private final String authorization;
+    private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean probing = new AtomicBoolean();
+    private final AtomicBoolean watching = new AtomicBoolean();
+    private volatile long heardNs = System.nanoTime();
+    private volatile long probedNs = heardNs - PROBE_GAP_NS;
+    private volatile boolean shunned;
+
+    /** A node that is {@code alone} keeps its requests until they time out, since no other could take them. */
+    Endpoint(HttpClient http, URI url, String token, boolean alone) {
+        if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
+            throw Failure.invalid("'" + url + "' is not a URL such as http://127.0.0.1:9200");
+        }
+        this.http = http;
+        this.alone = alone;
+        this.base = url.toString().replaceAll("/+$", "");
+        this.authorization = "Bearer " + token;
+    }
+
+    /** Whether the node is worth a request. Asking about a shunned node also checks whether it is back. */
+    boolean usable() {
+        if (shunned) {
+            probe();
+        }
+        return !shunned && !(probing.get() && System.nanoTime() - probedNs > PROBE_GAP_NS);
+    }
+
+    HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", authorization);
+    }
+
+    /** Fails with {@code RETRYABLE} if the request cannot have arrived, and otherwise with {@code UNKNOWN}. */
+    CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout) {
+        CompletableFuture<HttpResponse<byte[]>> exchange =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+        // The request's own timeout would stop counting once the headers are in.
+        CompletableFuture<HttpResponse<byte[]>> answer =
+                exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        unanswered.add(answer);
+        watch();
+        return answer.handle((response, error) -> {
+            unanswered.remove(answer);
+            if (error == null) {
+                heardNs = System.nanoTime();
+                shunned = false;
+                return response;
+            }
+            exchange.cancel(true);
+            shunned = true;
+            throw failure(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
+        });
+    }
+
+    private Failure failure(Throwable cause) {
+        return switch (cause) {
+            case ConnectException _, HttpConnectTimeoutException _ -> Failure.retryable("cannot connect to " + base);
+            case TimeoutException _ -> Failure.unknown(base + " does not answer");
+            default -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage());
+        };
+    }
+
+    /** One timer per node, not per request, runs while anything is unanswered. */
+    private void watch() {
+        if (watching.compareAndSet(false, true)) {
+            CompletableFuture.delayedExecutor(WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                    .execute(() -> {
+                        watching.set(false);
+                        if (!unanswered.isEmpty()) {
+                            if (System.nanoTime() - heardNs > WATCH_PERIOD.toNanos()) {
+                                probe();
+                            }
+                            watch();
+                        }
+                    });
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback takes every outcome.
+    private void probe() {
+        if (System.nanoTime() - probedNs < PROBE_GAP_NS || !probing.compareAndSet(false, true)) {
+            return;
+        }
+        long startedNs = System.nanoTime();
+        probedNs = startedNs;
+        http.sendAsync(request("/").timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding())
+                .whenComplete((response, error) -> {
+                    shunned = error != null && heardNs - startedNs < 0;
+                    probing.set(false);
+                    if (shunned && !alone) {
+                        unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
+                    }
+                });
+    }
+}

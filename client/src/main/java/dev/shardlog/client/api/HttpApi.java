@@ -1,0 +1,239 @@
+package dev.shardlog.client.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The cluster's HTTP API, with one method per endpoint. It is thread-safe.
+ *
+ * <p>Requests are spread over the nodes that answer. One that is safe to repeat moves on to another node after a
+ * passing failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. Every future
+ * fails with a {@link Failure}; {@link #await} unwraps it.
+ */
+public final class HttpApi implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_ANSWERED_ATTEMPTS = 3;
+    private static final String JSON = "application/json";
+
+    private record Call(String method, String path, byte[] body, String accept, Duration timeout, boolean repeatable) {}
+
+    private final HttpClient http;
+    private final List<Endpoint> endpoints;
+    private final AtomicInteger turn = new AtomicInteger();
+
+    /** Takes the base URLs of any of the writers and indexers. */
+    public HttpApi(List<URI> urls, String token) {
+        if (urls.isEmpty()) {
+            throw Failure.invalid("no URL of a writer or an indexer was given");
+        }
+        if (!token.matches("\\p{Graph}+")) {
+            throw Failure.invalid("the token is empty, or has spaces or characters outside ASCII");
+        }
+        this.http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(Duration.ofSeconds(2))
+                .build();
+        this.endpoints = urls.stream()
+                .map(url -> new Endpoint(http, url, token, urls.size() == 1))
+                .toList();
+    }
+
+    /** Blocks until a call is done, and throws its {@link Failure} if it failed. */
+    public static <T> T await(CompletableFuture<T> call) {
+        try {
+            return call.join();
+        } catch (CompletionException failed) {
+            throw Failure.of(failed);
+        }
+    }
+
+    public CompletableFuture<Routes> routes() {
+        return json("GET", "/_log/routes", null, Routes.class);
+    }
+
+    /** Every shard's chain and tail, reflecting each change completed before this call. */
+    public CompletableFuture<ShardList> shards() {
+        return json("GET", "/_log/shards", null, ShardList.class);
+    }
+
+    /** Like {@link #shards}, but with every tail null, so that it never waits for a writer. */
+    public CompletableFuture<ShardList> chains() {
+        return json("GET", "/_log/shards?tails=false", null, ShardList.class);
+    }
+
+    /**
+     * Orders a switch. Sending the same order again is safe. It fails with {@code CONFLICT} if another order has come
+     * since {@code ifVersion}, or if the target cannot take writes.
+     *
+     * @param shards such as {@code 0-7,12}; null for all
+     */
+    public CompletableFuture<SwitchOrder.Accepted> orderSwitch(String to, @Nullable String shards, long ifVersion) {
+        return json("POST", "/_log/switch", new SwitchOrder(to, shards, ifVersion), SwitchOrder.Accepted.class);
+    }
+
+    public CompletableFuture<Health> health() {
+        return json("GET", "/_cluster/health", null, Health.class);
+    }
+
+    public CompletableFuture<Status> status() {
+        return json("GET", "/_cluster/status", null, Status.class);
+    }
+
+    /** Declares that a node which is down, and its disk, will never answer again. */
+    public CompletableFuture<Done> declareLost(String node) {
+        return done("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null);
+    }
+
+    public CompletableFuture<ConsumerList> consumers() {
+        return json("GET", "/_log/consumers", null, ConsumerList.class);
+    }
+
+    /** Registers a consumer at the head of every shard, unless it is registered, and returns its positions. */
+    public CompletableFuture<ConsumerList.ConsumerView> registerConsumer(String name) {
+        return json("PUT", "/_log/consumers/" + escape(name), null, ConsumerList.ConsumerView.class);
+    }
+
+    /** Says that a consumer no longer needs anything below these positions. */
+    public CompletableFuture<Done> commit(String consumer, Map<Integer, Long> positions) {
+        return done("POST", "/_log/consumers/" + escape(consumer) + "/_commit", new ConsumerList.Commit(positions));
+    }
+
+    public CompletableFuture<Done> removeConsumer(String name) {
+        return done("DELETE", "/_log/consumers/" + escape(name), null);
+    }
+
+    /**
+     * Reads up to {@code limit} records. A short page does not mean that the tail is reached; an empty one means that
+     * nothing came within {@code wait}. It fails with {@code GONE} below the head.
+     */
+    public CompletableFuture<LogPage> read(int shard, long from, int limit, Duration wait) {
+        String path = "/_log/shards/" + shard + "/records?from=" + from + "&limit=" + limit + "&wait=" + wait.toMillis()
+                + "ms";
+        return send(new Call("GET", path, new byte[0], LogPage.MEDIA_TYPE, TIMEOUT.plus(wait), true))
+                .thenApply(LogPage::unpack);
+    }
+
+    /** Each replica's digest of a shard, once it has applied every write acknowledged before this call. */
+    public CompletableFuture<Digest> digest(int shard) {
+        return json("GET", "/_log/shards/" + shard + "/digest", null, Digest.class);
+    }
+
+    /** The answer of {@code GET /INDEX/_doc/ID}, or empty if the document or the index does not exist. */
+    public CompletableFuture<Optional<JsonNode>> get(String index, String id) {
+        return call("GET", "/" + escape(index) + "/_doc/" + escape(id), "")
+                .thenApply(Optional::of)
+                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.NOT_FOUND
+                        ? completedFuture(Optional.empty())
+                        : failedFuture(error));
+    }
+
+    public CompletableFuture<Done> refresh(String index) {
+        return done("POST", "/" + escape(index) + "/_refresh", null);
+    }
+
+    /** Takes the body of {@code _search} as JSON text. */
+    public CompletableFuture<JsonNode> search(String index, String body) {
+        return raw("POST", "/" + escape(index) + "/_search", body, true);
+    }
+
+    /** Takes the body of {@code _count} as JSON text; an empty one counts every document. */
+    public CompletableFuture<Long> count(String index, String body) {
+        return raw("POST", "/" + escape(index) + "/_count", body, true)
+                .thenApply(answer -> answer.required("count").longValue());
+    }
+
+    /** Any other request, with its path escaped. Only a {@code GET} is repeated once it may have arrived. */
+    public CompletableFuture<JsonNode> call(String method, String path, String body) {
+        return raw(method, path, body, method.equals("GET"));
+    }
+
+    /** Escapes a name for use as one part of a path. */
+    public static String escape(String name) {
+        return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+    }
+
+    /** Fails every call that is still running. */
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean repeatable) {
+        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, repeatable))
+                .thenApply(answer ->
+                        answer.length == 0 ? ApiJson.MAPPER.missingNode() : ApiJson.decode(answer, JsonNode.class));
+    }
+
+    private CompletableFuture<Done> done(String method, String path, @Nullable Object body) {
+        return json(method, path, body, JsonNode.class).thenApply(answer -> Done.DONE);
+    }
+
+    private <T> CompletableFuture<T> json(String method, String path, @Nullable Object body, Class<T> type) {
+        byte[] bytes = body == null ? new byte[0] : ApiJson.encode(body);
+        return send(new Call(method, path, bytes, JSON, TIMEOUT, true))
+                .thenApply(answer -> ApiJson.decode(answer, type));
+    }
+
+    private CompletableFuture<byte[]> send(Call call) {
+        List<Endpoint> usable = new ArrayList<>();
+        List<Endpoint> shunned = new ArrayList<>();
+        endpoints.forEach(endpoint -> (endpoint.usable() ? usable : shunned).add(endpoint));
+        int first = turn.getAndIncrement();
+        Collections.rotate(usable, -first);
+        Collections.rotate(shunned, -first);
+        usable.addAll(shunned);
+        return attempt(call, usable, MAX_ANSWERED_ATTEMPTS);
+    }
+
+    /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
+    private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft) {
+        Endpoint endpoint = order.getFirst();
+        List<Endpoint> rest = order.subList(1, order.size());
+        HttpRequest request = endpoint.request(call.path())
+                .header("Accept", call.accept())
+                .header("Content-Type", JSON)
+                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
+                .build();
+        return endpoint.send(request, call.timeout())
+                .handle((response, error) -> {
+                    if (error != null) {
+                        Failure failure = Failure.of(error);
+                        boolean again = call.repeatable() || failure.kind() == Failure.Kind.RETRYABLE;
+                        return again && !rest.isEmpty()
+                                ? attempt(call, rest, refusalsLeft)
+                                : CompletableFuture.<byte[]>failedFuture(failure);
+                    }
+                    if (response.statusCode() / 100 == 2) {
+                        return completedFuture(response.body());
+                    }
+                    Failure refusal = ApiError.failureOf(response.statusCode(), response.body());
+                    boolean again = refusal.isPassing() && call.repeatable() && refusalsLeft > 1;
+                    return again && !rest.isEmpty() && rest.getFirst().usable()
+                            ? attempt(call, rest, refusalsLeft - 1)
+                            : CompletableFuture.<byte[]>failedFuture(refusal);
+                })
+                .thenCompose(Function.identity());
+    }
+}
