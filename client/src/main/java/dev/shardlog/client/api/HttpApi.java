@@ -137,7 +137,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** Each replica's digest of a shard, once it has applied every write acknowledged before this call. */
     public CompletableFuture<Digest> digest(int shard) {
-        return json("GET", "/_log/shards/" + shard + "/digest", null, Digest.class);
+        return json("GET", "/_log/shards/" + shard + "/_digest", null, Digest.class);
     }
 
     /** The answer of {@code GET /INDEX/_doc/ID}, or empty if the document or the index does not exist. */

@@ -1,0 +1,122 @@
+package dev.shardlog.cli.load;
+
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * One column of CSV, and its type. A column has one type for the whole file, since an index fixes a field's type by
+ * the first value that it sees: sizes of 10 and XL must both be text, and prices of 24 and 24.5 both decimals.
+ */
+final class CsvColumn {
+    /** A leading zero or a long run of digits marks a code, which a number would mangle. */
+    private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9][0-9]{0,17})");
+
+    private static final Pattern WITH_POINT = Pattern.compile(WHOLE.pattern() + "\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?");
+    private static final Pattern WITH_COMMA = Pattern.compile(WHOLE.pattern() + ",[0-9]{1,30}");
+    private static final Pattern MAYBE_THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
+    private static final Pattern AMOUNT = Pattern.compile("[-+(]?\\p{Sc}?\\h?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\))?");
+
+    enum Type {
+        TEXT,
+        WHOLE_NUMBER,
+        DECIMAL,
+        BOOLEAN
+    }
+
+    private final String name;
+    private final boolean commaMayBeDecimal;
+    private long values;
+    private long wholes;
+    private long points;
+    private long commas;
+    private long maybeThousands;
+    private long booleans;
+    private long amounts;
+    private @Nullable String firstOddity;
+    private @Nullable String firstAmbiguity;
+
+    CsvColumn(String name, char delimiter) {
+        this.name = name;
+        this.commaMayBeDecimal = delimiter != ',';
+    }
+
+    String name() {
+        return name;
+    }
+
+    static boolean isNumber(String cell) {
+        return WHOLE.matcher(cell).matches() || WITH_POINT.matcher(cell).matches();
+    }
+
+    /** Takes a cell that is not blank into account. */
+    void observe(String cell, long line) {
+        String value = cell.strip();
+        values++;
+        if (WHOLE.matcher(value).matches()) {
+            wholes++;
+            return;
+        }
+        if (WITH_POINT.matcher(value).matches()) {
+            points++;
+        } else if (commaMayBeDecimal && WITH_COMMA.matcher(value).matches()) {
+            commas++;
+        } else {
+            if (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")) {
+                booleans++;
+            } else if (value.length() < 40 && AMOUNT.matcher(value).matches()) {
+                amounts++;
+            }
+            firstOddity = firstOddity == null ? example(value, line) : firstOddity;
+            return;
+        }
+        if (commaMayBeDecimal && MAYBE_THOUSANDS.matcher(value).matches()) {
+            maybeThousands++;
+        }
+        firstAmbiguity = firstAmbiguity == null ? example(value, line) : firstAmbiguity;
+    }
+
+    private static String example(String value, long line) {
+        return "line " + line + " has '" + (value.length() > 40 ? value.substring(0, 40) + "..." : value) + "'";
+    }
+
+    Type type() {
+        if (values > 0 && booleans == values) {
+            return Type.BOOLEAN;
+        }
+        if (values == 0 || wholes + points + commas < values || isAmbiguous()) {
+            return Type.TEXT;
+        }
+        return wholes == values ? Type.WHOLE_NUMBER : Type.DECIMAL;
+    }
+
+    /** Outside comma-separated files, 1.234 and 1,234 can each mean a thousand, unless another value settles it. */
+    private boolean isAmbiguous() {
+        return (points > 0 && commas > 0) || (maybeThousands > 0 && maybeThousands == points + commas);
+    }
+
+    /** Why a column that looks like numbers is text; null if there is nothing to explain. */
+    @Nullable
+    String caveat() {
+        if (type() != Type.TEXT || 2 * (wholes + points + commas + amounts) < Math.max(1, values)) {
+            return null;
+        }
+        return "column '" + name + "' is loaded as text, not numbers: "
+                + (firstOddity == null
+                        ? firstAmbiguity + ", whose mark may be for decimals or thousands"
+                        : firstOddity);
+    }
+
+    void write(String cell, JsonGenerator out) {
+        out.writeName(name);
+        switch (type()) {
+            case TEXT -> out.writeString(cell);
+            case BOOLEAN -> out.writeBoolean(Boolean.parseBoolean(cell.strip()));
+            case WHOLE_NUMBER -> out.writeNumber(cell.strip());
+            case DECIMAL -> {
+                String number = cell.strip().replace(',', '.');
+                out.writeNumber(number.indexOf('.') < 0 ? number + ".0" : number);
+            }
+        }
+    }
+}

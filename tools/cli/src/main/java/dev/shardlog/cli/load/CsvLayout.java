@@ -1,0 +1,96 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.cli.load.CsvCells.Row;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the table lies in a file of CSV, as told from its first rows.
+ *
+ * @param header the row that names the columns; null if the file is empty
+ * @param titleRows how many rows above it are left out
+ * @param guessed whether nobody said which row the header is
+ */
+record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean guessed) {
+    private static final String DELIMITERS = ",;\t|";
+    private static final int SAMPLE_ROWS = 200;
+
+    static CsvLayout of(String start, ReadOptions options) {
+        char delimiter = options.delimiter() == null ? likeliestDelimiter(start) : options.delimiter();
+        List<Row> rows = sample(start, delimiter);
+        if (options.headerLine() > 0) {
+            for (int i = 0; i < rows.size(); i++) {
+                if (rows.get(i).line() == options.headerLine()) {
+                    return new CsvLayout(delimiter, rows.get(i), i, false);
+                }
+            }
+            throw new Unreadable("no row starts on line " + options.headerLine() + ", or it is too far down");
+        }
+        if (rows.isEmpty()) {
+            if (!start.replace(delimiter, ' ').isBlank()) {
+                CsvCells.forEachRow(new StringReader(start), delimiter, row -> {});
+            }
+            return new CsvLayout(delimiter, null, 0, true);
+        }
+        int width = commonestWidth(rows);
+        int columns = rows.stream()
+                .filter(row -> row.cells().size() == width)
+                .mapToInt(Row::filled)
+                .max()
+                .orElseThrow();
+        int titleRows = 0;
+        while (isTitle(rows.get(titleRows), columns)) {
+            titleRows++;
+        }
+        return new CsvLayout(delimiter, rows.get(titleRows), titleRows, true);
+    }
+
+    /** A title, or a label and its value, fills far fewer cells than the table has columns. */
+    private static boolean isTitle(Row row, int columns) {
+        return row.filled() < columns && (row.filled() <= 2 || row.filled() <= columns / 2);
+    }
+
+    /** The one that splits the most rows alike. */
+    private static char likeliestDelimiter(String start) {
+        char best = ',';
+        long bestScore = 0;
+        for (int i = 0; i < DELIMITERS.length(); i++) {
+            List<Row> rows = sample(start, DELIMITERS.charAt(i));
+            int width = commonestWidth(rows);
+            long alike =
+                    rows.stream().filter(row -> row.cells().size() == width).count();
+            long score = width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : 0;
+            if (score > bestScore) {
+                best = DELIMITERS.charAt(i);
+                bestScore = score;
+            }
+        }
+        return best;
+    }
+
+    private static int commonestWidth(List<Row> rows) {
+        NavigableMap<Integer, Integer> counts = new TreeMap<>(Comparator.reverseOrder());
+        rows.forEach(row -> counts.merge(row.cells().size(), 1, Integer::sum));
+        return counts.isEmpty()
+                ? 0
+                : Collections.max(counts.entrySet(), Map.Entry.comparingByValue())
+                        .getKey();
+    }
+
+    private static List<Row> sample(String start, char delimiter) {
+        List<Row> rows = new ArrayList<>();
+        try {
+            CsvCells.forEachRow(new StringReader(start), delimiter, rows::add);
+        } catch (Unreadable cutOff) {
+            // The sample may end inside a quote, or the delimiter be wrong. The rows so far are the evidence.
+        }
+        return rows.subList(0, Math.min(SAMPLE_ROWS, rows.size()));
+    }
+}

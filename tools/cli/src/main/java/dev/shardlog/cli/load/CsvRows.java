@@ -1,0 +1,121 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.cli.load.CsvCells.Row;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** Reads CSV in two passes: the first settles each column's type, and the second makes the documents. */
+final class CsvRows {
+    private final DocumentFile file;
+    private final CsvLayout layout;
+    private final Documents documents;
+    private final List<CsvColumn> columns = new ArrayList<>();
+
+    CsvRows(DocumentFile file, CsvLayout layout, Documents documents) {
+        this.file = file;
+        this.layout = layout;
+        this.documents = documents;
+    }
+
+    void read() throws IOException {
+        Row header = layout.header();
+        if (header == null) {
+            return;
+        }
+        nameColumns(header);
+        forEachDataRow(header, this::observe);
+        if (layout.guessed()) {
+            checkIsNoData(header);
+        }
+        if (layout.titleRows() > 0) {
+            documents.note("the header is on line " + header.line() + "; what is above it is left out");
+        }
+        for (CsvColumn column : columns) {
+            String caveat = column.caveat();
+            if (caveat != null && !documents.holdsId(column.name())) {
+                documents.note(caveat);
+            }
+        }
+        forEachDataRow(header, this::convert);
+    }
+
+    private void nameColumns(Row header) {
+        Set<String> names = new LinkedHashSet<>();
+        for (int i = 0; i < header.reach(); i++) {
+            String name = header.cells().get(i).strip();
+            if (name.isEmpty()) {
+                name = "column_" + (i + 1);
+            }
+            if (!names.add(name)) {
+                throw new Unreadable("the header on line " + header.line() + " has '" + name + "' twice");
+            }
+            columns.add(new CsvColumn(name, layout.delimiter()));
+        }
+        String idField = documents.chosenIdField();
+        if (idField != null && !names.contains(idField)) {
+            throw new Unreadable("no column is named '" + idField + "'; line " + header.line() + " has " + names);
+        }
+    }
+
+    private void checkIsNoData(Row header) {
+        for (CsvColumn column : columns) {
+            if (column.type() != CsvColumn.Type.TEXT && CsvColumn.isNumber(column.name())) {
+                throw new Unreadable("line " + header.line() + " has '" + column.name() + "', which looks like data and"
+                        + " not the name of a column; add a header, or point to it with --header-line");
+            }
+        }
+    }
+
+    /** Files that were joined end to end repeat their header. */
+    private void forEachDataRow(Row header, Consumer<Row> action) throws IOException {
+        try (Reader text = file.open()) {
+            CsvCells.forEachRow(text, layout.delimiter(), row -> {
+                if (row.line() > header.line() && !row.cells().equals(header.cells())) {
+                    action.accept(row);
+                }
+            });
+        }
+    }
+
+    /** With a cell too many or too few, nobody can tell which value belongs to which column. */
+    private boolean fits(Row row) {
+        return row.cells().size() >= columns.size() && row.reach() <= columns.size();
+    }
+
+    private void observe(Row row) {
+        int count = fits(row) ? columns.size() : 0;
+        for (int i = 0; i < count; i++) {
+            if (!row.cells().get(i).isBlank()) {
+                columns.get(i).observe(row.cells().get(i), row.line());
+            }
+        }
+    }
+
+    private void convert(Row row) {
+        if (!fits(row)) {
+            int cells = row.reach() > columns.size() ? row.reach() : row.cells().size();
+            documents.reject(row.line(), "the header has " + columns.size() + " cells, but this row has " + cells);
+            return;
+        }
+        try (JsonGenerator out = documents.begin()) {
+            out.writeStartObject();
+            for (int i = 0; i < columns.size(); i++) {
+                CsvColumn column = columns.get(i);
+                String cell = row.cells().get(i);
+                if (!cell.isBlank() && documents.holdsId(column.name())) {
+                    documents.offerId(column.name(), cell.strip());
+                }
+                if (!cell.isBlank() && !column.name().equals(Documents.RESERVED_ID)) {
+                    column.write(cell, out);
+                }
+            }
+        }
+        documents.finish(row.line());
+    }
+}

@@ -1,0 +1,128 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.runtime.Failure;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** A file of JSON Lines, a JSON array or CSV, gzipped or not. */
+public final class DocumentFile {
+    private static final int BUFFER = 1 << 16;
+    private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+    private final Path path;
+    private final ReadOptions options;
+    private final String name;
+    private long bytesRead;
+
+    public DocumentFile(Path path, ReadOptions options) {
+        if (!Files.isRegularFile(path)) {
+            throw Failure.invalid(path + (Files.exists(path) ? " is not a regular file" : " does not exist"));
+        }
+        this.path = path;
+        this.options = options;
+        this.name = String.valueOf(path.getFileName()).replaceFirst("(?i)\\.gz$", "");
+    }
+
+    /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
+    public void read(RowSink sink) {
+        Documents documents = new Documents(name, options.idField(), sink);
+        try {
+            try {
+                readInto(documents);
+            } catch (JacksonIOException wrapped) {
+                throw wrapped.getCause();
+            }
+        } catch (CharacterCodingException wrongEncoding) {
+            throw Failure.invalid(path + " is not text in " + options.encoding() + "; save it as UTF-8, or name its"
+                    + " encoding, as in --encoding windows-1252 or --encoding UTF-16");
+        } catch (ZipException | EOFException damaged) {
+            throw Failure.invalid(path + " is a damaged or cut-off gzip file: " + damaged.getMessage());
+        } catch (IOException unreadable) {
+            throw Failure.invalid("cannot read " + path + ": " + unreadable);
+        } catch (Unreadable problem) {
+            throw Failure.invalid(path + ": " + problem.getMessage());
+        }
+    }
+
+    /** How far the reading has got, from 0 to 1. Only the reading thread may ask. */
+    public double fractionRead() {
+        return Math.min(1, bytesRead / (double) Math.max(1, path.toFile().length()));
+    }
+
+    private void readInto(Documents documents) throws IOException {
+        String start = start().stripLeading();
+        if (start.indexOf('\0') >= 0) {
+            throw new Unreadable("it is not text in " + options.encoding() + "; for UTF-16, pass --encoding UTF-16LE");
+        }
+        String lowerName = name.toLowerCase(Locale.ROOT);
+        boolean json = lowerName.matches(".*\\.(json|jsonl|ndjson)")
+                || (!lowerName.matches(".*\\.[ct]sv") && (start.startsWith("{") || start.startsWith("[")));
+        if (!json) {
+            new CsvRows(this, CsvLayout.of(start(), options), documents).read();
+            return;
+        }
+        try (Reader text = open()) {
+            if (JsonRows.spansLines(start)) {
+                JsonRows.readValues(text, documents);
+            } else {
+                JsonRows.readLines(text, documents);
+            }
+        }
+    }
+
+    private String start() throws IOException {
+        try (Reader text = open()) {
+            // A buffered reader goes on until the array is full, for as long as a file has more to give.
+            char[] chars = new char[4 * BUFFER];
+            return new String(chars, 0, Math.max(0, text.read(chars)));
+        }
+    }
+
+    /** The file's text from its start, without a byte-order mark. */
+    Reader open() throws IOException {
+        bytesRead = 0;
+        InputStream bytes = new BufferedInputStream(counted(Files.newInputStream(path)), BUFFER);
+        try {
+            bytes.mark(2);
+            boolean gzipped = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+            bytes.reset();
+            Reader text = new BufferedReader(
+                    new InputStreamReader(
+                            gzipped ? new GZIPInputStream(bytes, BUFFER) : bytes,
+                            options.encoding().newDecoder()),
+                    BUFFER);
+            text.mark(1);
+            if (text.read() != BYTE_ORDER_MARK) {
+                text.reset();
+            }
+            return text;
+        } catch (IOException failed) {
+            bytes.close();
+            throw failed;
+        }
+    }
+
+    private InputStream counted(InputStream file) {
+        return new FilterInputStream(file) {
+            @Override
+            public int read(byte[] buffer, int at, int length) throws IOException {
+                int count = super.read(buffer, at, length);
+                bytesRead += Math.max(0, count);
+                return count;
+            }
+        };
+    }
+}

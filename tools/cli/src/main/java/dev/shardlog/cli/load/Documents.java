@@ -1,0 +1,124 @@
+package dev.shardlog.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Builds one row after another as JSON, gives each its id, and hands it on. */
+final class Documents {
+    /** OpenSearch keeps this name for the id, so it cannot stay in the document. */
+    static final String RESERVED_ID = "_id";
+
+    private final byte[] fileName;
+    private final @Nullable String idField;
+    private final RowSink sink;
+    private final MessageDigest sha256;
+    private final ByteArrayOutputStream json = new ByteArrayOutputStream();
+    private long rows;
+    private @Nullable String id;
+    private @Nullable String problem;
+    private boolean idIsReserved;
+    private boolean derivedAny;
+
+    Documents(String fileName, @Nullable String idField, RowSink sink) {
+        this.fileName = fileName.getBytes(UTF_8);
+        this.idField = idField;
+        this.sink = sink;
+        try {
+            this.sha256 = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    @Nullable
+    String chosenIdField() {
+        return idField;
+    }
+
+    boolean holdsId(String field) {
+        return idField == null ? field.equals(RESERVED_ID) || field.equals("id") : field.equals(idField);
+    }
+
+    /** Starts a row. The caller writes one object, and closes the generator before it calls {@link #finish}. */
+    JsonGenerator begin() {
+        json.reset();
+        id = null;
+        problem = null;
+        idIsReserved = false;
+        return JsonRows.JSON.createGenerator(json);
+    }
+
+    /** Takes the value of a field that {@link #holdsId}. */
+    void offerId(String field, String value) {
+        if (!idIsReserved) {
+            id = value;
+            idIsReserved = field.equals(RESERVED_ID);
+        }
+    }
+
+    boolean hasId() {
+        return id != null;
+    }
+
+    /** Marks the row as one to reject, though it can be read to its end. */
+    void spoil(String reason) {
+        problem = requireNonNullElse(problem, reason);
+    }
+
+    /** Whether the row has outgrown any document, so that the rest of it need not be kept. */
+    boolean overflows() {
+        if (json.size() > Limits.DOCUMENT_BYTES) {
+            spoil(tooLarge());
+        }
+        return json.size() > Limits.DOCUMENT_BYTES;
+    }
+
+    static String tooLarge() {
+        return "the document is over the limit of " + Limits.DOCUMENT_BYTES + " bytes";
+    }
+
+    void finish(long line) {
+        if (id == null && idField != null) {
+            spoil("it has no '" + idField + "' to use as its id");
+        }
+        if (problem != null) {
+            reject(line, problem);
+            return;
+        }
+        rows++;
+        byte[] document = json.toByteArray();
+        sink.document(line, id == null ? derivedId(line, document) : id, document);
+    }
+
+    /** A rejected row is counted too, so that mending it leaves the derived ids of later rows as they were. */
+    void reject(long line, String reason) {
+        rows++;
+        sink.rejected(line, reason);
+    }
+
+    void note(String text) {
+        sink.note(text);
+    }
+
+    /** The content is part of the id, so that another file of the same name replaces nothing. */
+    private String derivedId(long line, byte[] document) {
+        if (!derivedAny) {
+            derivedAny = true;
+            note("rows with no '_id' or 'id', from line " + line + " on, get an id made from the file's name and the"
+                    + " row; --id-field names another field");
+        }
+        sha256.update(fileName);
+        sha256.update(ByteBuffer.allocate(Long.BYTES).putLong(0, rows));
+        return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sha256.digest(document), 15));
+    }
+}

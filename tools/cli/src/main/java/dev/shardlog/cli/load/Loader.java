@@ -1,0 +1,140 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+
+/**
+ * Upserts a file's documents into an index, in the file's order. It reads on the calling thread while earlier batches
+ * are on their way, and waits when too many bytes are.
+ */
+public final class Loader {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BYTES_IN_FLIGHT = 32 << 20;
+    /** What a write costs in memory besides its document. */
+    private static final int WRITE_OVERHEAD_BYTES = 200;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** How far a load has got. */
+    public record Progress(long loaded, long rejected, double fraction) {}
+
+    /** Hears of a load as it runs, on the thread that runs it. */
+    public interface Listener {
+        void rejected(long line, String reason);
+
+        void note(String text);
+
+        void progress(Progress progress);
+    }
+
+    private record Sent(CompletableFuture<?> acks, int writes, int bytes) {}
+
+    private final Function<List<Write>, CompletableFuture<?>> append;
+    private final String index;
+    private final DocumentFile file;
+    private final Listener listener;
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private List<Write> batch = new ArrayList<>();
+    private int batchBytes;
+    private int bytesInFlight;
+    private long loaded;
+    private long rejected;
+
+    /** The batches go to {@code append}, which is a producer's, so that they keep their order. */
+    public Loader(
+            Function<List<Write>, CompletableFuture<?>> append, String index, DocumentFile file, Listener listener) {
+        WriteRules.checkIndex(index);
+        this.append = append;
+        this.index = index;
+        this.file = file;
+        this.listener = listener;
+    }
+
+    /** Returns once every document is durable. After a {@link Failure}, loading the file again is safe. */
+    public Progress run() {
+        file.read(new RowSink() {
+            @Override
+            public void document(long line, String id, byte[] json) {
+                Write write = Write.of(Op.UPSERT, index, id, json);
+                try {
+                    WriteRules.check(List.of(write));
+                } catch (Failure refused) {
+                    rejected(line, refused.getMessage());
+                    return;
+                }
+                add(write);
+            }
+
+            @Override
+            public void rejected(long line, String reason) {
+                rejected++;
+                listener.rejected(line, reason);
+            }
+
+            @Override
+            public void note(String text) {
+                listener.note(text);
+            }
+        });
+        send();
+        while (!inFlight.isEmpty()) {
+            awaitOldest();
+        }
+        return progress();
+    }
+
+    public Progress progress() {
+        return new Progress(loaded, rejected, file.fractionRead());
+    }
+
+    private void add(Write write) {
+        batch.add(write);
+        batchBytes += write.doc().length + write.id().length() + WRITE_OVERHEAD_BYTES;
+        if (batchBytes >= BATCH_BYTES) {
+            send();
+        }
+    }
+
+    private void send() {
+        while (!inFlight.isEmpty()
+                && (bytesInFlight + batchBytes > BYTES_IN_FLIGHT
+                        || inFlight.getFirst().acks().isDone())) {
+            awaitOldest();
+        }
+        if (!batch.isEmpty()) {
+            inFlight.add(new Sent(append.apply(batch), batch.size(), batchBytes));
+            bytesInFlight += batchBytes;
+            batch = new ArrayList<>();
+            batchBytes = 0;
+        }
+    }
+
+    private void awaitOldest() {
+        Sent oldest = inFlight.removeFirst();
+        try {
+            oldest.acks().get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        } catch (ExecutionException failed) {
+            throw Failure.of(failed);
+        } catch (TimeoutException stalled) {
+            throw Failure.unknown("some shard has taken no writes for " + PATIENCE.toSeconds() + " s");
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw Failure.unknown("the load was interrupted");
+        }
+        bytesInFlight -= oldest.bytes();
+        loaded += oldest.writes();
+        listener.progress(progress());
+    }
+}

@@ -1,0 +1,12 @@
+package dev.shardlog.cli.load;
+
+/** Takes what a file holds, in order. Lines count from 1. */
+public interface RowSink {
+    /** A JSON object in UTF-8, with every number as it was written. */
+    void document(long line, String id, byte[] json);
+
+    void rejected(long line, String reason);
+
+    /** Something that the reader decided about the file, which its owner should know. */
+    void note(String text);
+}
