@@ -3,9 +3,15 @@ package dev.shardlog.runtime;
 import java.io.OutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationFeature;
@@ -21,6 +27,7 @@ public final class Wire {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+            .annotationIntrospector(new NullRules())
             .build();
 
     private static final ClassValue<Type> ANSWER_TYPES = new ClassValue<>() {
@@ -61,6 +68,29 @@ public final class Wire {
         } catch (JacksonException malformed) {
             throw Failure.invalid("a malformed " + type.getTypeName() + ": " + malformed.getOriginalMessage());
         }
+    }
+
+    /** Builds the codecs of a request and its answer now, which would otherwise delay the first such message. */
+    public static void prepare(Class<?> request) {
+        prepare(CBOR.constructType(request), new HashSet<>());
+        prepare(CBOR.constructType(answerType(request)), new HashSet<>());
+    }
+
+    /** Jackson finds the codecs of a collection's elements and of subtypes only when it meets them. */
+    private static void prepare(JavaType type, Set<JavaType> seen) {
+        Class<?> raw = type.getRawClass();
+        if (!seen.add(type)) {
+            return;
+        }
+        CBOR.readerFor(type);
+        CBOR.writerFor(type);
+        List<Type> parts = new ArrayList<>(type.getBindings().getTypeParameters());
+        if (raw.isSealed() && raw.isInterface()) {
+            parts.addAll(List.of(raw.getPermittedSubclasses()));
+        } else if (raw.isRecord()) {
+            Arrays.stream(raw.getRecordComponents()).forEach(component -> parts.add(component.getGenericType()));
+        }
+        parts.forEach(part -> prepare(CBOR.constructType(part), seen));
     }
 
     /** The {@code R} of a {@code Request<R>}. */

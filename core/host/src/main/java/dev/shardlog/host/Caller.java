@@ -1,0 +1,146 @@
+package dev.shardlog.host;
+
+import dev.shardlog.host.Frames.Frame;
+import dev.shardlog.host.Handshake.Challenge;
+import dev.shardlog.host.Handshake.Response;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted connection. It serves requests, and reads no more of them while its answers are not being taken. */
+final class Caller extends Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+    private static final int CLIENT_FRAME_BYTES = 32 << 20;
+
+    /** What answers one type of request. */
+    record Service<Q, R>(Class<Q> type, Network.Handler<Q, R> handler) {}
+
+    private enum Standing {
+        STRANGER,
+        CLIENT,
+        NODE
+    }
+
+    private final EventLoop loop;
+    private final Handshake handshake;
+    private final Challenge challenge;
+    private final Map<String, Service<?, ?>> services;
+    private final Backlog.Share backlog;
+    private final Queue<ByteBuf> unsent = new ArrayDeque<>();
+    private Standing standing = Standing.STRANGER;
+
+    Caller(EventLoop loop, Handshake handshake, Map<String, Service<?, ?>> services, Backlog.Share backlog) {
+        super(loop);
+        this.loop = loop;
+        this.handshake = handshake;
+        this.challenge = handshake.challenge();
+        this.services = services;
+        this.backlog = backlog;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        send(Frames.encode(Frames.HANDSHAKE, 0, challenge));
+    }
+
+    @Override
+    void received(Frame frame) {
+        if (standing == Standing.STRANGER) {
+            admit(frame.step(Response.class));
+        } else if (frame.kind() != Frames.REQUEST) {
+            throw Failure.invalid("a frame of kind " + frame.kind() + " in place of a request");
+        } else {
+            try {
+                Service<?, ?> service = services.get(frame.name());
+                if (service == null) {
+                    throw Failure.retryable("the node does not serve " + frame.name() + " yet");
+                }
+                serve(service, frame);
+            } catch (Failure refusal) {
+                refuse(frame.call(), refusal);
+            }
+        }
+    }
+
+    @Override
+    void closed(Failure why) {
+        if (standing != Standing.STRANGER && why.kind() == Failure.Kind.INVALID) {
+            LOG.warn("closed the connection from {}, which sent {}", channel().remoteAddress(), why.getMessage());
+        }
+        pump();
+    }
+
+    @Override
+    void writabilityChanged() {
+        pump();
+        channel().config().setAutoRead(channel().isWritable());
+    }
+
+    private void admit(Response response) {
+        try {
+            send(Frames.encode(Frames.HANDSHAKE, 0, handshake.admit(challenge, response)));
+        } catch (Failure denied) {
+            send(Frames.failure(0, denied));
+            throw denied;
+        }
+        standing = response.node() ? Standing.NODE : Standing.CLIENT;
+        trust(response.node() ? Frames.MAX_BYTES : CLIENT_FRAME_BYTES);
+    }
+
+    private <Q, R> void serve(Service<Q, R> service, Frame frame) {
+        if (standing != Standing.NODE && !Request.FromClient.class.isAssignableFrom(service.type())) {
+            throw new Failure(Failure.Kind.DENIED, frame.name() + " needs the nodes' secret");
+        }
+        long call = frame.call();
+        Q request = service.type().cast(frame.body(service.type()));
+        loop.when(
+                service.handler().answer(request, part -> reply(Frames.PART, call, part)),
+                answer -> reply(Frames.ANSWER, call, answer),
+                failure -> refuse(call, failure));
+    }
+
+    private void reply(byte kind, long call, Object body) {
+        if (!channel().isActive()) {
+            return;
+        }
+        try {
+            if (!offer(Frames.encode(kind, call, body))) {
+                refuse(call, Failure.unknown("the answer was dropped, because earlier ones are not being read"));
+            }
+        } catch (Failure tooLarge) {
+            refuse(call, tooLarge);
+        }
+    }
+
+    private void refuse(long call, Failure failure) {
+        if (!offer(Frames.failure(call, failure))) {
+            close(Failure.unknown("its answers are not being read"));
+        }
+    }
+
+    private boolean offer(ByteBuf frame) {
+        if (!backlog.admit(frame.readableBytes())) {
+            frame.release();
+            return false;
+        }
+        unsent.add(frame);
+        pump();
+        return true;
+    }
+
+    /** Hands frames to the socket while it takes them. A closed one takes all, and drops them. */
+    private void pump() {
+        while (!unsent.isEmpty() && (channel().isWritable() || !channel().isActive())) {
+            ByteBuf frame = unsent.remove();
+            backlog.remove(frame.readableBytes());
+            send(frame);
+        }
+    }
+}

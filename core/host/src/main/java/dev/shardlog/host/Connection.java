@@ -1,0 +1,156 @@
+package dev.shardlog.host;
+
+import dev.shardlog.host.Frames.Frame;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a socket: cuts what arrives into frames, and sends what it is given once in each turn of the loop. */
+abstract class Connection extends ChannelInboundHandlerAdapter {
+    private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(10);
+    private static final int HANDSHAKE_FRAME_BYTES = 512;
+    private static final int KEPT_INBOX_BYTES = 2 << 20;
+
+    private final EventLoop loop;
+    private @Nullable Channel channel;
+    private Loop.Timer handshakeTimer = () -> {};
+    private int frameLimit = HANDSHAKE_FRAME_BYTES;
+    private boolean flushDue;
+    private boolean closed;
+
+    /** Holds first a frame's length, and then the frame. */
+    private byte[] inbox = new byte[HANDSHAKE_FRAME_BYTES];
+
+    private int filled;
+    private int wanted = Integer.BYTES;
+    private boolean readingLength = true;
+
+    Connection(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Throws a {@link Failure} to close the connection. */
+    abstract void received(Frame frame);
+
+    /** Called once, after which nothing is received. */
+    abstract void closed(Failure why);
+
+    /** The socket takes more again, or no more for now. */
+    abstract void writabilityChanged();
+
+    final Channel channel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    /** Ends the handshake, and allows frames of real size. */
+    final void trust(int maxFrameBytes) {
+        handshakeTimer.cancel();
+        frameLimit = maxFrameBytes;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
+    final void send(ByteBuf frame) {
+        if (closed) {
+            frame.release();
+            return;
+        }
+        channel().write(frame, channel().voidPromise());
+        if (!flushDue) {
+            flushDue = true;
+            loop.atEndOfTurn(() -> {
+                flushDue = false;
+                channel().flush();
+            });
+        }
+    }
+
+    final void close(Failure why) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        handshakeTimer.cancel();
+        if (channel != null) {
+            Sockets.close(channel.flush());
+        }
+        // A write can fail inside a call, which must not complete before it returns.
+        loop.execute(() -> closed(why));
+    }
+
+    @Override
+    public final void handlerAdded(ChannelHandlerContext context) {
+        channel = context.channel();
+        handshakeTimer = loop.schedule(HANDSHAKE_LIMIT, () -> close(Failure.unknown("the handshake timed out")));
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf input = (ByteBuf) message;
+        loop.guard(() -> {
+            try {
+                while (input.isReadable() && !closed) {
+                    take(input);
+                }
+            } catch (Failure malformed) {
+                close(malformed);
+            }
+        });
+        input.release();
+    }
+
+    @Override
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
+        // Netty reports this from inside a write, so the reaction waits until that write is over.
+        loop.execute(this::writabilityChanged);
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        close(Failure.unknown("the connection closed"));
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof IOException) {
+            close(Failure.unknown(Sockets.describe(error)));
+        } else {
+            loop.fail(error);
+        }
+    }
+
+    private void take(ByteBuf input) {
+        int count = Math.min(input.readableBytes(), wanted - filled);
+        if (filled + count > inbox.length) {
+            // Memory follows the bytes that have arrived, not the length that the frame claims.
+            inbox = Arrays.copyOf(inbox, Math.max(filled + count, Math.min(2 * inbox.length, frameLimit)));
+        }
+        input.readBytes(inbox, filled, count);
+        filled += count;
+        if (filled < wanted) {
+            return;
+        }
+        if (readingLength) {
+            wanted = Bytes.getInt(inbox, 0);
+            if (wanted < Frames.HEADER_BYTES || wanted > frameLimit) {
+                throw Failure.invalid("a frame of " + wanted + " bytes, where the limit is " + frameLimit);
+            }
+        } else {
+            received(new Frame(inbox, wanted));
+            wanted = Integer.BYTES;
+            if (inbox.length > KEPT_INBOX_BYTES) {
+                inbox = new byte[KEPT_INBOX_BYTES];
+            }
+        }
+        filled = 0;
+        readingLength = !readingLength;
+    }
+}

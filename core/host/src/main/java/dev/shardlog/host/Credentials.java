@@ -1,0 +1,52 @@
+package dev.shardlog.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.runtime.Failure;
+import java.security.MessageDigest;
+
+/** What a process proves when it connects, and asks of those that connect to it. */
+public final class Credentials {
+    private final String clusterId;
+    private final String secret;
+    private final String token;
+
+    private Credentials(String clusterId, String secret, String token) {
+        if (token.isEmpty()) {
+            throw Failure.invalid("the token is empty");
+        }
+        this.clusterId = clusterId;
+        this.secret = secret;
+        this.token = token;
+    }
+
+    /** A node proves the nodes' secret. It serves every request to that secret, and clients' requests to the token. */
+    public static Credentials node(String clusterId, String secret, String token) {
+        if (secret.isEmpty() || secret.equals(token)) {
+            throw Failure.invalid("the nodes' secret must be set, and differ from the clients' token");
+        }
+        return new Credentials(clusterId, secret, token);
+    }
+
+    /** A client proves the token, to whichever cluster knows it. */
+    public static Credentials client(String token) {
+        return new Credentials("", "", token);
+    }
+
+    /** Compares in constant time. */
+    public boolean isToken(String offered) {
+        return MessageDigest.isEqual(offered.getBytes(UTF_8), key(false));
+    }
+
+    public String clusterId() {
+        return clusterId;
+    }
+
+    boolean isNode() {
+        return !secret.isEmpty();
+    }
+
+    byte[] key(boolean ofNodes) {
+        return (ofNodes ? secret : token).getBytes(UTF_8);
+    }
+}

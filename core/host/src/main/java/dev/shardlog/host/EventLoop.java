@@ -1,0 +1,174 @@
+package dev.shardlog.host;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+
+/** A real {@link Loop}: one daemon thread, which also does the IO of the sockets that are opened on it. */
+public final class EventLoop implements Loop, AutoCloseable {
+    /** Tasks that keep adding tasks yield to the sockets after this long. */
+    private static final long TASK_QUANTUM_MS = 2;
+
+    private static final int SEED_BYTES = 48;
+    private static final long CLOSE_WAIT_SECONDS = 10;
+
+    private final String name;
+    private final Consumer<Throwable> onFatal;
+    private final SingleThreadIoEventLoop thread;
+    private final RandomGenerator random;
+    private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean stopped = new AtomicBoolean();
+
+    /** After {@code onFatal} has been called, which happens at most once, the loop runs no more tasks. */
+    public EventLoop(String name, Consumer<Throwable> onFatal) {
+        this.name = name;
+        this.onFatal = onFatal;
+        // Incarnations and ids are drawn from it, so two runs must never share a seed.
+        byte[] seed = new byte[SEED_BYTES];
+        new SecureRandom().nextBytes(seed);
+        this.random = RandomGeneratorFactory.of("L128X256MixRandom").create(seed);
+        this.thread = new SingleThreadIoEventLoop(
+                null,
+                new DefaultThreadFactory(name, true),
+                Sockets.ioHandler(),
+                Integer.MAX_VALUE,
+                RejectedExecutionHandlers.reject(),
+                TASK_QUANTUM_MS);
+    }
+
+    @Override
+    public long nowNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        try {
+            thread.execute(() -> guard(task));
+        } catch (RejectedExecutionException closed) {
+            // A closed loop is a stopped node: what is sent to it is lost.
+        }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        if (stopped.get()) {
+            return () -> {};
+        }
+        Future<?> scheduled = thread.schedule(() -> guard(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+        if (stopped.compareAndSet(false, true)) {
+            onFatal.accept(cause);
+        }
+    }
+
+    @Override
+    public Worker worker(String lane) {
+        ExecutorService executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name + "-" + lane).daemon().factory());
+        workers.add(executor);
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                CompletableFuture<T> result = new CompletableFuture<>();
+                executor.execute(() -> guard(() -> work(task, result)));
+                return result;
+            }
+        };
+    }
+
+    /**
+     * Runs a task on the loop and waits for it. This is how another thread builds or inspects what lives on the loop.
+     * What the task throws is thrown here, and does not stop the loop.
+     */
+    public <T> T call(Callable<T> task) {
+        Future<T> done = thread.submit(task).awaitUninterruptibly();
+        return switch (done.cause()) {
+            case null -> done.getNow();
+            case RuntimeException thrown -> throw thrown;
+            case Throwable thrown -> throw new CompletionException(thrown);
+        };
+    }
+
+    /** Closes the loop's sockets, and lets the workers finish the tasks that they have begun. */
+    @Override
+    public void close() {
+        stopped.set(true);
+        Future<?> ended = thread.shutdownGracefully(0, CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+        if (thread.inEventLoop()) {
+            workers.forEach(ExecutorService::shutdown);
+        } else {
+            ended.awaitUninterruptibly(CLOSE_WAIT_SECONDS, TimeUnit.SECONDS);
+            workers.forEach(ExecutorService::close);
+        }
+    }
+
+    SingleThreadIoEventLoop netty() {
+        return thread;
+    }
+
+    /** Runs a task when this turn's input and tasks are done, just before the loop looks at its sockets again. */
+    void atEndOfTurn(Runnable task) {
+        if (!stopped.get()) {
+            thread.executeAfterEventLoopIteration(() -> guard(task));
+        }
+    }
+
+    /** Runs protocol code: not at all on a stopped loop, and fatally if it throws. */
+    void guard(Runnable task) {
+        if (stopped.get()) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (Throwable fatal) {
+            fail(fatal);
+        }
+    }
+
+    private <T> void work(Callable<T> task, CompletableFuture<T> result) {
+        try {
+            T value = task.call();
+            execute(() -> result.complete(value));
+        } catch (Failure expected) {
+            execute(() -> result.completeExceptionally(expected));
+        } catch (Exception fatal) {
+            fail(fatal);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.shardlog.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A real {@link Disk}: the files directly in one folder. */
+public final class FolderDisk implements Disk {
+    /** The JDK copies a heap buffer through a direct one of the same size, and keeps that one for each thread. */
+    private static final int TRANSFER_BYTES = 1 << 20;
+
+    private final Path folder;
+
+    /** Creates the folder, durably, if it is absent. */
+    public FolderDisk(Path folder) throws IOException {
+        this.folder = folder.toAbsolutePath();
+        createDurably(this.folder);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (Stream<Path> paths = Files.list(folder)) {
+            return paths.filter(Files::isRegularFile)
+                    .map(path -> path.getFileName().toString())
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @Override
+    public File open(String name) throws IOException {
+        try {
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE));
+        } catch (IOException error) {
+            throw unlessFull(error);
+        }
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Files.move(path(from), path(to), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(path(name));
+    }
+
+    @Override
+    public void syncFolder() throws IOException {
+        sync(folder);
+    }
+
+    @Override
+    public long freeBytes() {
+        return folder.toFile().getUsableSpace();
+    }
+
+    private Path path(String name) {
+        Invariants.require(name.indexOf('/') < 0, "a disk is one flat folder");
+        return folder.resolve(name);
+    }
+
+    /** The JDK reports a full disk only in the system's words, which depend on the locale, so the space counts too. */
+    private IOException unlessFull(IOException error) {
+        if (String.valueOf(error.getMessage()).contains("No space left")
+                || (Files.isDirectory(folder) && freeBytes() < TRANSFER_BYTES)) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the disk of " + folder + " is full");
+        }
+        return error;
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            Files.createDirectories(folder);
+            sync(parent);
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private final class OpenFile implements File {
+        private final FileChannel channel;
+
+        OpenFile(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public long size() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long offset, ByteBuffer into) throws IOException {
+            for (long at = offset; into.hasRemaining(); ) {
+                int read = channel.read(nextPart(into), at);
+                if (read < 0) {
+                    return;
+                }
+                into.position(into.position() + read);
+                at += read;
+            }
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer from) throws IOException {
+            try {
+                for (long at = offset; from.hasRemaining(); ) {
+                    int written = channel.write(nextPart(from), at);
+                    from.position(from.position() + written);
+                    at += written;
+                }
+            } catch (IOException error) {
+                throw unlessFull(error);
+            }
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        /** This is fdatasync, which covers the size but spares a journal commit for the time of change. */
+        @Override
+        public void sync() throws IOException {
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+
+        private static ByteBuffer nextPart(ByteBuffer buffer) {
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), TRANSFER_BYTES));
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package dev.shardlog.host;
+
+import dev.shardlog.host.HttpServer.Call;
+import dev.shardlog.host.HttpServer.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection of an {@link HttpServer}. The rest of a refused request is read and dropped, since many clients send
+ * all of it before they look for an answer.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Listeners handle every outcome.
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+    private static final byte[] EMPTY = {};
+
+    /** The bytes that all of a server's connections hold. */
+    static final class Held {
+        private long bytes;
+    }
+
+    private enum State {
+        READING,
+        HANDLING,
+        REPLYING,
+        CLOSED
+    }
+
+    private final EventLoop loop;
+    private final HttpServer.Limits limits;
+    private final Held held;
+    private final HttpServer.Handler handler;
+
+    /** What was decoded behind the request being answered. The socket is not read while there is any. */
+    private final Queue<HttpObject> waiting = new ArrayDeque<>();
+
+    private State state = State.READING;
+    private boolean draining;
+    private long holdingBytes;
+
+    /** The request whose body is wanted. */
+    private @Nullable HttpRequest head;
+
+    private byte[] body = EMPTY;
+    private int bodyLength;
+
+    HttpConnection(EventLoop loop, HttpServer.Limits limits, Held held, HttpServer.Handler handler) {
+        this.loop = loop;
+        this.limits = limits;
+        this.held = held;
+        this.handler = handler;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        waiting.add((HttpObject) message);
+        drain(context.channel());
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && state != State.HANDLING) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (state != State.HANDLING) {
+            hold(0);
+        }
+        state = State.CLOSED;
+        drain(context.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (error instanceof Error) {
+            loop.fail(error);
+        } else if (!(error instanceof IOException)) {
+            LOG.error("an HTTP connection failed", error);
+        }
+        context.close();
+    }
+
+    private void drain(Channel channel) {
+        if (draining) {
+            return;
+        }
+        draining = true;
+        try {
+            while (!waiting.isEmpty() && (state == State.READING || state == State.CLOSED)) {
+                HttpObject message = waiting.remove();
+                try {
+                    if (state == State.READING) {
+                        take(channel, message);
+                    }
+                } finally {
+                    ReferenceCountUtil.release(message);
+                }
+            }
+        } finally {
+            draining = false;
+        }
+        channel.config().setAutoRead(waiting.isEmpty());
+    }
+
+    private void take(Channel channel, HttpObject message) {
+        if (message.decoderResult().isFailure()) {
+            String reason = Sockets.describe(message.decoderResult().cause());
+            send(channel, response(handler.refusal(400, "malformed HTTP: " + reason), true), false);
+        } else if (message instanceof HttpRequest request) {
+            begin(channel, request);
+        } else if (message instanceof HttpContent content && head != null) {
+            gather(channel, head, content);
+        }
+    }
+
+    private void begin(Channel channel, HttpRequest request) {
+        Reply refusal = handler.screen(request);
+        if (refusal == null) {
+            refusal = refusalFor(HttpUtil.getContentLength(request, 0L));
+        }
+        boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
+        if (refusal != null) {
+            // Told no, such a client may or may not send its body, so the stream cannot be trusted further.
+            reply(channel, request, refusal, !expectsContinue);
+            return;
+        }
+        head = request;
+        if (expectsContinue) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void gather(Channel channel, HttpRequest request, HttpContent content) {
+        ByteBuf bytes = content.content();
+        int length = bodyLength + bytes.readableBytes();
+        if (length > body.length) {
+            Reply refusal = refusalFor(length);
+            if (refusal != null) {
+                reply(channel, request, refusal, true);
+                return;
+            }
+            long expected = HttpUtil.getContentLength(request, (long) limits.bodyBytes());
+            body = Arrays.copyOf(body, (int) Math.max(length, Math.min(expected, 4L * length)));
+            hold(body.length);
+        }
+        bytes.readBytes(body, bodyLength, bytes.readableBytes());
+        bodyLength = length;
+        if (content instanceof LastHttpContent) {
+            handle(channel, request, length == body.length ? body : Arrays.copyOf(body, length));
+        }
+    }
+
+    private @Nullable Reply refusalFor(long bodyBytes) {
+        if (bodyBytes > limits.bodyBytes()) {
+            return handler.refusal(413, "the request's body is larger than " + limits.bodyBytes() + " bytes");
+        }
+        if (held.bytes - holdingBytes + bodyBytes > limits.heldBytes()) {
+            return handler.refusal(429, "the node holds too many requests; send it again later");
+        }
+        return null;
+    }
+
+    private void handle(Channel channel, HttpRequest request, byte[] whole) {
+        state = State.HANDLING;
+        Call call = new Call(request.method().name(), request.uri(), request.headers(), whole);
+        CompletableFuture.completedFuture(call)
+                .thenCompose(handler::answer)
+                .whenCompleteAsync(
+                        (reply, error) -> loop.guard(() -> {
+                            if (error != null) {
+                                LOG.error("{} {} failed", call.method(), call.uri(), error);
+                            }
+                            Reply answer = error == null ? reply : handler.refusal(500, "see the node's log");
+                            reply(channel, request, answer, true);
+                        }),
+                        loop);
+    }
+
+    private void reply(Channel channel, HttpRequest request, Reply reply, boolean reusable) {
+        FullHttpResponse response = response(reply, !request.method().equals(HttpMethod.HEAD));
+        send(channel, response, reusable && HttpUtil.isKeepAlive(request));
+    }
+
+    private void send(Channel channel, FullHttpResponse response, boolean keepAlive) {
+        head = null;
+        body = EMPTY;
+        bodyLength = 0;
+        hold(response.content().readableBytes());
+        state = State.REPLYING;
+        response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+        channel.writeAndFlush(response).addListener(sent -> {
+            hold(0);
+            if (sent.isSuccess() && keepAlive) {
+                state = State.READING;
+            } else {
+                state = State.CLOSED;
+                channel.close();
+            }
+            drain(channel);
+        });
+    }
+
+    private static FullHttpResponse response(Reply reply, boolean withBody) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(reply.status()),
+                Unpooled.wrappedBuffer(withBody ? reply.body() : EMPTY));
+        response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
+        reply.headers().forEach(response.headers()::set);
+        return response;
+    }
+
+    private void hold(long bytes) {
+        held.bytes += bytes - holdingBytes;
+        holdingBytes = bytes;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.shardlog.host;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves HTTP/1.1 on a loop. Each connection has one request with the handler at a time, so answers are in order. */
+public final class HttpServer implements AutoCloseable {
+    private static final int LINE_BYTES = 16 << 10;
+    private static final int HEADER_BYTES = 16 << 10;
+    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int IDLE_SECONDS = 120;
+
+    /**
+     * A whole request.
+     *
+     * @param uri the path and the query, still percent-encoded
+     */
+    public record Call(String method, String uri, HttpHeaders headers, byte[] body) {}
+
+    /** A whole answer. The server adds {@code Content-Length} unless it is set, and drops the body after a HEAD. */
+    public record Reply(int status, Map<String, String> headers, byte[] body) {
+        public static Reply of(int status, String contentType, byte[] body) {
+            return new Reply(status, Map.of("Content-Type", contentType), body);
+        }
+    }
+
+    /** Called on the loop. */
+    public interface Handler {
+        /** The future may complete on any thread. If it fails, or this throws, the answer is a 500. */
+        CompletableFuture<Reply> answer(Call call);
+
+        /** Words a refusal of the server's own: 400 (malformed), 413 (too large), 429 (out of memory) or 500. */
+        Reply refusal(int status, String reason);
+
+        /** May answer from the headers alone, so that a stranger's body is never held. */
+        default @Nullable Reply screen(HttpRequest head) {
+            return null;
+        }
+    }
+
+    /**
+     * Bounds a server's memory.
+     *
+     * @param bodyBytes the largest request body
+     * @param heldBytes requests are refused while this much is held in bodies and unsent answers
+     */
+    public record Limits(int bodyBytes, long heldBytes) {
+        /** Holds up to an eighth of the heap, and at least two of the largest bodies. */
+        public static Limits forBodiesOf(int bodyBytes) {
+            return new Limits(
+                    bodyBytes, Math.max(2L * bodyBytes, Runtime.getRuntime().maxMemory() / 8));
+        }
+    }
+
+    private final Channel listener;
+
+    /**
+     * Starts to listen; port 0 takes any free one. It blocks, so it is not for the loop's thread. Throws a
+     * {@link Failure} that names the port if that is taken.
+     */
+    public HttpServer(EventLoop loop, Address address, Limits limits, Handler handler) {
+        HttpDecoderConfig decoding = new HttpDecoderConfig()
+                .setMaxInitialLineLength(LINE_BYTES)
+                .setMaxHeaderSize(HEADER_BYTES)
+                .setMaxChunkSize(CHUNK_BYTES);
+        HttpConnection.Held held = new HttpConnection.Held();
+        this.listener = Sockets.listen(
+                loop,
+                address,
+                () -> List.of(
+                        new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
+                        new HttpRequestDecoder(decoding),
+                        new HttpResponseEncoder(),
+                        new HttpConnection(loop, limits, held, handler)));
+    }
+
+    public int port() {
+        return Sockets.port(listener);
+    }
+
+    /** Stops accepting. Open connections close with the loop. */
+    @Override
+    public void close() {
+        Sockets.close(listener);
+    }
+}

@@ -1,0 +1,230 @@
+package dev.shardlog.host;
+
+import dev.shardlog.host.Frames.Frame;
+import dev.shardlog.host.Handshake.Challenge;
+import dev.shardlog.host.Handshake.Response;
+import dev.shardlog.host.Handshake.Welcome;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Wire;
+import dev.shardlog.runtime.Worker;
+import io.netty.buffer.ByteBuf;
+import java.lang.reflect.Type;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The calls to one address. They leave in order, over one connection that is dialled when a call needs it. A request
+ * stays here until the socket has room, so one that times out first is never sent.
+ */
+final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+    private static final int MAX_CALLS = 100_000;
+    private static final long FIRST_REDIAL_NS = Duration.ofMillis(10).toNanos();
+    private static final long LAST_REDIAL_NS = Duration.ofMillis(100).toNanos();
+
+    /** Calls share one timer, which looks at them no more often than this. */
+    private static final long SWEEP_GAP_NS = Duration.ofMillis(5).toNanos();
+
+    /** What all of one network's peers use. */
+    record Dialer(EventLoop loop, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog) {}
+
+    private record Call<R>(Type answerType, long deadlineNs, Consumer<R> earlyParts, CompletableFuture<R> result) {}
+
+    private final Dialer dialer;
+    private final EventLoop loop;
+    private final Address address;
+    private final Backlog.Share backlog;
+    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    private final Map<Long, ByteBuf> unsent = new LinkedHashMap<>();
+    private long lastCall;
+
+    private @Nullable Line line;
+    private long redialGapNs = FIRST_REDIAL_NS;
+    private long redialAtNs;
+    private boolean warned;
+
+    private Loop.@Nullable Timer sweep;
+    private long sweepAtNs;
+
+    Peer(Dialer dialer, Address address) {
+        this.dialer = dialer;
+        this.loop = dialer.loop();
+        this.address = address;
+        this.backlog = dialer.backlog().share();
+        this.redialAtNs = loop.nowNs();
+    }
+
+    /** Throws a {@link Failure} if the request is refused before it is queued. */
+    <R> void call(Request<R> request, Duration timeout, Consumer<R> earlyParts, CompletableFuture<R> result) {
+        long id = ++lastCall;
+        ByteBuf frame = Frames.encode(Frames.REQUEST, id, request);
+        if (calls.size() >= MAX_CALLS || !backlog.admit(frame.readableBytes())) {
+            frame.release();
+            throw new Failure(Failure.Kind.OVERLOADED, "too much is queued for " + address);
+        }
+        long deadlineNs = loop.nowNs() + timeout.toNanos();
+        calls.put(id, new Call<>(Wire.answerType(request.getClass()), deadlineNs, earlyParts, result));
+        unsent.put(id, frame);
+        sweepBy(deadlineNs);
+        if (line == null) {
+            line = new Line();
+            loop.schedule(Duration.ofNanos(Math.max(0, redialAtNs - loop.nowNs())), line::dial);
+        }
+        line.pump();
+    }
+
+    private void sweepBy(long deadlineNs) {
+        if (sweep != null) {
+            if (sweepAtNs - deadlineNs <= SWEEP_GAP_NS) {
+                return;
+            }
+            sweep.cancel();
+        }
+        sweepAtNs = deadlineNs;
+        sweep = loop.schedule(Duration.ofNanos(Math.max(SWEEP_GAP_NS, deadlineNs - loop.nowNs())), this::expire);
+    }
+
+    private void expire() {
+        sweep = null;
+        long nowNs = loop.nowNs();
+        List<Long> late = new ArrayList<>();
+        calls.forEach((id, call) -> {
+            if (call.deadlineNs() - nowNs <= 0) {
+                late.add(id);
+            } else {
+                sweepBy(call.deadlineNs());
+            }
+        });
+        if (!late.isEmpty()) {
+            fail(late, Failure.unknown(address + " did not answer in time"));
+        }
+    }
+
+    private void fail(List<Long> ids, Failure failure) {
+        for (Long id : ids) {
+            ByteBuf frame = unsent.remove(id);
+            if (frame != null) {
+                backlog.remove(frame.readableBytes());
+                frame.release();
+            }
+            Call<?> call = calls.remove(id);
+            if (call != null) {
+                call.result().completeExceptionally(failure);
+            }
+        }
+    }
+
+    @SuppressWarnings("unchecked") // The frame is decoded as the call's own type of answer.
+    private <R> void deliver(Call<R> call, Frame frame) {
+        switch (frame.kind()) {
+            case Frames.PART -> {
+                R part = (R) frame.body(call.answerType());
+                loop.guard(() -> call.earlyParts().accept(part));
+            }
+            case Frames.ANSWER -> {
+                R answer = (R) frame.body(call.answerType());
+                calls.remove(frame.call());
+                call.result().complete(answer);
+            }
+            case Frames.FAILURE -> fail(List.of(frame.call()), frame.failure());
+            default -> throw Failure.invalid("a frame of kind " + frame.kind() + " in place of an answer");
+        }
+    }
+
+    /** One attempt at a connection, and then its life. */
+    private final class Line extends Connection {
+        private @Nullable Challenge challenge;
+        private @Nullable Response response;
+        private boolean welcomed;
+
+        Line() {
+            super(loop);
+        }
+
+        void dial() {
+            loop.when(dialer.resolver().run(this::resolve), this::connect, this::close);
+        }
+
+        private InetSocketAddress resolve() {
+            InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+            if (resolved.isUnresolved()) {
+                throw Failure.unknown("no such host");
+            }
+            return resolved;
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the outcome.
+        private void connect(InetSocketAddress resolved) {
+            Sockets.connect(loop, resolved, this).addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    close(Failure.unknown(Sockets.describe(attempt.cause())));
+                }
+            });
+        }
+
+        void pump() {
+            Iterator<ByteBuf> frames = unsent.values().iterator();
+            while (welcomed && frames.hasNext() && channel().isWritable()) {
+                ByteBuf frame = frames.next();
+                frames.remove();
+                backlog.remove(frame.readableBytes());
+                send(frame);
+            }
+        }
+
+        @Override
+        void received(Frame frame) {
+            if (welcomed) {
+                Call<?> call = calls.get(frame.call());
+                if (call != null) {
+                    deliver(call, frame);
+                }
+            } else if (challenge == null || response == null) {
+                challenge = frame.step(Challenge.class);
+                response = dialer.handshake().respond(challenge);
+                send(Frames.encode(Frames.HANDSHAKE, 0, response));
+            } else {
+                dialer.handshake().verify(challenge, response, frame.step(Welcome.class));
+                trust(Frames.MAX_BYTES);
+                welcomed = true;
+                warned = false;
+                redialGapNs = FIRST_REDIAL_NS;
+                pump();
+            }
+        }
+
+        @Override
+        void writabilityChanged() {
+            pump();
+        }
+
+        @Override
+        void closed(Failure why) {
+            line = null;
+            redialAtNs = loop.nowNs() + redialGapNs;
+            redialGapNs = Math.min(2 * redialGapNs, LAST_REDIAL_NS);
+            if (!why.isPassing() && dialer.asNode() && !warned) {
+                warned = true;
+                LOG.warn("cannot talk to {}: {}", address, why.getMessage());
+            }
+            // A client's wrong token is final. To a node, a stranger at a peer's address is one more way to be down.
+            boolean denied = why.kind() == Failure.Kind.DENIED && !dialer.asNode();
+            fail(
+                    List.copyOf(calls.keySet()),
+                    new Failure(denied ? why.kind() : Failure.Kind.UNKNOWN, address + ": " + why.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.shardlog.host;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Wire;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * A real {@link Network} over TCP. Calls are made on the loop; handlers may be set from any thread. Its sockets close
+ * with the loop.
+ */
+public final class SocketNetwork implements Network {
+    private final EventLoop loop;
+    private final Peer.Dialer dialer;
+    private final Map<Address, Peer> peers = new HashMap<>();
+    private final Map<String, Caller.Service<?, ?>> services = new ConcurrentHashMap<>();
+
+    /** Until {@link #listen} it only makes calls. */
+    public SocketNetwork(EventLoop loop, Credentials credentials) {
+        this.loop = loop;
+        this.dialer = new Peer.Dialer(
+                loop, new Handshake(credentials), credentials.isNode(), loop.worker("resolver"), new Backlog());
+    }
+
+    /**
+     * Starts to accept connections, and returns the address that is bound; port 0 takes any free one. It blocks, so
+     * it is not for the loop's thread. Throws a {@link Failure} that names the port if that is taken.
+     */
+    public Address listen(Address address) {
+        Invariants.require(dialer.asNode(), "only nodes listen");
+        int port = Sockets.port(Sockets.listen(
+                loop,
+                address,
+                () -> List.of(new Caller(
+                        loop, dialer.handshake(), services, dialer.backlog().share()))));
+        return new Address(address.host(), port);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        Invariants.require(loop.netty().inEventLoop(), "calls are made on the loop");
+        CompletableFuture<R> result = new CompletableFuture<>();
+        try {
+            peers.computeIfAbsent(to, address -> new Peer(dialer, address)).call(request, timeout, earlyParts, result);
+        } catch (Failure refusal) {
+            loop.execute(() -> result.completeExceptionally(refusal));
+        }
+        return result;
+    }
+
+    @Override
+    public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
+        Wire.prepare(type);
+        services.put(Frames.name(type), new Caller.Service<>(type, handler));
+    }
+}

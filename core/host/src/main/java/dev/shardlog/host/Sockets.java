@@ -1,0 +1,104 @@
+package dev.shardlog.host;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Opens every socket, so that all have the same transport and options. */
+final class Sockets {
+    static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
+
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    /** TCP backs off for minutes when packets vanish. A new connection notices a healed network within a second. */
+    private static final int UNACKNOWLEDGED_LIMIT_MS = 5000;
+
+    private Sockets() {}
+
+    static IoHandlerFactory ioHandler() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** Blocks until the port is bound, so it must not be called on the loop. */
+    static Channel listen(EventLoop loop, Address address, Supplier<List<ChannelHandler>> handlers) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop.netty())
+                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(pipeline(handlers))
+                .bind(new InetSocketAddress(address.host(), address.port()))
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw Failure.conflict("cannot listen on port " + address.port() + " of " + address.host() + ": "
+                    + describe(bound.cause()));
+        }
+        return bound.channel();
+    }
+
+    static ChannelFuture connect(EventLoop loop, InetSocketAddress to, ChannelHandler handler) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop.netty())
+                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(pipeline(() -> List.of(handler)));
+        if (EPOLL) {
+            bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MS);
+        }
+        return bootstrap.connect(to);
+    }
+
+    static int port(Channel listener) {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Handlers learn of the close through channelInactive.
+    static void close(Channel channel) {
+        channel.close();
+    }
+
+    static String describe(Throwable error) {
+        return error.getMessage() == null ? error.getClass().getSimpleName() : error.getMessage();
+    }
+
+    /** Every connection's pipeline is built here. A transport layer such as TLS belongs in front of the handlers. */
+    private static ChannelInitializer<Channel> pipeline(Supplier<List<ChannelHandler>> handlers) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                ChannelConfig config = channel.config();
+                config.setOption(ChannelOption.TCP_NODELAY, true);
+                config.setOption(ChannelOption.SO_KEEPALIVE, true);
+                config.setAllocator(BUFFERS);
+                // At most 1 MiB a turn from one connection, so that a bulk stream does not hold up the others.
+                config.setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(4));
+                config.setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 2 << 20));
+                handlers.get().forEach(channel.pipeline()::addLast);
+            }
+        };
+    }
+}

@@ -1,0 +1,235 @@
+package dev.shardlog.host;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Failure.Kind;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Request;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SocketNetworkTest {
+    private static final Duration PATIENT = Duration.ofSeconds(50);
+    private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
+    private static final Address ANY_PORT = new Address("127.0.0.1", 0);
+
+    record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
+
+    record Count(int to) implements Request<Integer> {}
+
+    record Named(String name, @Nullable String nickname, List<String> tags) implements Request<Done> {}
+
+    interface Other {
+        record Count(int to) implements Request<Integer> {}
+    }
+
+    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    private final List<EventLoop> loops = new ArrayList<>();
+    private final End server = new End(NODE);
+    private final End caller = new End(NODE);
+    private final Address address = server.network.listen(ANY_PORT);
+
+    private final class End {
+        final EventLoop loop = new EventLoop("test", fatal::add);
+        final SocketNetwork network;
+
+        End(Credentials credentials) {
+            loops.add(loop);
+            network = new SocketNetwork(loop, credentials);
+            network.serve(Echo.class, echo -> completedFuture(echo.bytes()));
+            network.serve(Named.class, named -> Done.now());
+        }
+
+        <R> CompletableFuture<R> call(Address to, Request<R> request) {
+            return loop.call(() -> network.call(to, request, PATIENT));
+        }
+
+        /** Blocks the loop, as a paused process would be, until the result is completed. */
+        CompletableFuture<Done> pause() {
+            CompletableFuture<Done> resumed = new CompletableFuture<>();
+            CompletableFuture<Done> paused = new CompletableFuture<>();
+            loop.execute(() -> {
+                paused.complete(Done.DONE);
+                resumed.join();
+            });
+            paused.join();
+            return resumed;
+        }
+    }
+
+    @AfterEach
+    void noNodeStopped() {
+        loops.forEach(EventLoop::close);
+        assertThat(fatal).isEmpty();
+    }
+
+    private static @Nullable Kind outcome(CompletableFuture<?> call) {
+        return call.handle((answer, error) ->
+                        error == null ? null : Failure.of(error).kind())
+                .join();
+    }
+
+    @Test
+    void messagesOfAnySizeArriveWhole() {
+        Random random = new Random(1);
+        List<byte[]> sent = IntStream.of(0, 1, 500, 513, 70_000, 9_000_000, 3, 1_000_000)
+                .mapToObj(byte[]::new)
+                .toList();
+        sent.forEach(random::nextBytes);
+        List<byte[]> echoed = Futures.all(sent.stream()
+                        .map(bytes -> caller.call(address, new Echo(bytes)))
+                        .toList())
+                .join();
+        assertThat(Arrays.deepEquals(echoed.toArray(), sent.toArray())).isTrue();
+    }
+
+    @Test
+    void earlyPartsComeBeforeTheAnswerAndNeverAfter() {
+        server.network.serveInParts(Count.class, (count, parts) -> {
+            IntStream.range(0, count.to()).forEach(parts::accept);
+            server.loop.execute(() -> parts.accept(-1));
+            return completedFuture(count.to());
+        });
+        List<Integer> parts = new CopyOnWriteArrayList<>();
+        assertThat(caller.loop
+                        .call(() -> caller.network.call(address, new Count(3), PATIENT, parts::add))
+                        .join())
+                .isEqualTo(3);
+        caller.call(address, new Echo(new byte[1])).join();
+        assertThat(parts).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void requestsWithEqualSimpleNamesAreToldApart() {
+        server.network.serve(Count.class, count -> {
+            throw Failure.conflict("no");
+        });
+        assertThat(outcome(caller.call(address, new Count(1)))).isEqualTo(Kind.CONFLICT);
+        assertThat(outcome(caller.call(address, new Other.Count(1)))).isEqualTo(Kind.RETRYABLE);
+    }
+
+    @Test
+    void aNullIsInvalidUnlessTheRecordAllowsIt() {
+        assertThat(outcome(caller.call(address, new Named(null, "a", List.of()))))
+                .isEqualTo(Kind.INVALID);
+        assertThat(outcome(caller.call(address, new Named("a", "a", Arrays.asList("a", null)))))
+                .isEqualTo(Kind.INVALID);
+        assertThat(outcome(caller.call(address, new Named("a", null, List.of()))))
+                .isNull();
+    }
+
+    @Test
+    void aShortTimeoutFiresWhileALongerCallWaits() {
+        CompletableFuture<Integer> held = new CompletableFuture<>();
+        server.network.serve(Count.class, count -> held);
+        CompletableFuture<Integer> patient = caller.call(address, new Count(1));
+        assertThat(outcome(caller.loop.call(() -> caller.network.call(address, new Count(2), Duration.ofMillis(20)))))
+                .isEqualTo(Kind.UNKNOWN);
+        server.loop.execute(() -> held.complete(7));
+        assertThat(patient.join()).isEqualTo(7);
+    }
+
+    @Test
+    void theTokenAllowsOnlyClientsRequests() {
+        End client = new End(Credentials.client("token"));
+        assertThat(outcome(client.call(address, new Echo(new byte[1])))).isNull();
+        assertThat(outcome(client.call(address, new Named("a", null, List.of()))))
+                .isEqualTo(Kind.DENIED);
+        assertThat(outcome(new End(Credentials.client("wrong")).call(address, new Echo(new byte[1]))))
+                .isEqualTo(Kind.DENIED);
+    }
+
+    @Test
+    void aNodeNeedsTheSecretAndTheClusterId() {
+        Echo echo = new Echo(new byte[1]);
+        assertThatThrownBy(new End(Credentials.node("cluster", "wrong", "token")).call(address, echo)::join)
+                .hasMessageContaining("secret is wrong");
+        assertThatThrownBy(new End(Credentials.node("other", "secret", "token")).call(address, echo)::join)
+                .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void aMalformedFrameClosesOnlyItsConnection() throws IOException {
+        byte[] tooLong = {0, 1, 0, 0};
+        byte[] otherVersion = {0, 0, 0, 11, 9, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+        byte[] requestFirst = {0, 0, 0, 11, 1, 2, 0, 0, 0, 0, 0, 0, 0, 1, 0};
+        byte[] noBody = {0, 0, 0, 11, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+        for (byte[] malformed : List.of(tooLong, otherVersion, requestFirst, noBody)) {
+            try (Socket socket = new Socket(InetAddress.getByName(address.host()), address.port())) {
+                socket.getOutputStream().write(malformed);
+                assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(200);
+            }
+        }
+        assertThat(outcome(caller.call(address, new Echo(new byte[1])))).isNull();
+    }
+
+    @Test
+    void callsFailWhileThePeerIsDownAndSucceedWhenItIsBack() {
+        caller.call(address, new Echo(new byte[1])).join();
+        server.loop.close();
+        assertThat(outcome(caller.call(address, new Echo(new byte[1])))).isEqualTo(Kind.UNKNOWN);
+        assertThat(outcome(caller.call(address, new Echo(new byte[1])))).isEqualTo(Kind.UNKNOWN);
+        new End(NODE).network.listen(address);
+        assertThat(outcome(caller.call(address, new Echo(new byte[1])))).isNull();
+    }
+
+    @Test
+    void aPausedPeerGetsABoundedQueueAndDoesNotHoldUpOthers() {
+        Address healthy = new End(NODE).network.listen(ANY_PORT);
+        server.network.serve(Echo.class, echo -> completedFuture(new byte[0]));
+        CompletableFuture<Done> resume = server.pause();
+        Echo large = new Echo(new byte[1 << 20]);
+        List<CompletableFuture<byte[]>> calls = IntStream.range(0, 2 * (Backlog.PEER_BYTES >> 20))
+                .mapToObj(i -> caller.call(address, large))
+                .toList();
+        assertThat(outcome(calls.getLast())).isEqualTo(Kind.OVERLOADED);
+        assertThat(outcome(caller.call(healthy, large))).isNull();
+        CompletableFuture<byte[]> small = caller.call(address, new Echo(new byte[1]));
+        resume.complete(Done.DONE);
+        assertThat(outcome(calls.getFirst())).isNull();
+        assertThat(outcome(small)).isNull();
+        assertThat(outcome(caller.call(address, large))).isNull();
+    }
+
+    @Test
+    void answersToAPausedCallerAreBounded() {
+        int count = 3 * (Backlog.PEER_BYTES >> 20);
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        server.network.serve(Echo.class, echo -> answer);
+        List<CompletableFuture<byte[]>> calls = IntStream.range(0, count)
+                .mapToObj(i -> caller.call(address, new Echo(new byte[1])))
+                .toList();
+        caller.call(address, new Named("after all", null, List.of())).join();
+        CompletableFuture<Done> resume = caller.pause();
+        server.loop.call(() -> answer.complete(new byte[1 << 20]));
+        resume.complete(Done.DONE);
+        assertThat(calls.stream().map(SocketNetworkTest::outcome))
+                .containsOnly(null, Kind.UNKNOWN)
+                .filteredOn(kind -> kind == null)
+                .hasSizeBetween(1, count / 2);
+    }
+
+    @Test
+    void aPortInUseIsNamed() {
+        assertThatThrownBy(() -> caller.network.listen(address)).hasMessageContaining("port " + address.port());
+    }
+}

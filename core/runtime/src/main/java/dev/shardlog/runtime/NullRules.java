@@ -1,0 +1,47 @@
+package dev.shardlog.runtime;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+
+/**
+ * Makes decoding refuse a null or missing component of a record, or a null element of one, unless its type allows
+ * that. So decoded records keep the promise that the compiler checks for all others.
+ */
+public final class NullRules extends JacksonAnnotationIntrospector {
+    @Override
+    public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
+        if (annotated instanceof AnnotatedParameter parameter
+                && parameter.getDeclaringClass().isRecord()) {
+            RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
+            if (parameter.getOwner().getParameterCount() == components.length) {
+                return rulesFor(components[parameter.getIndex()]);
+            }
+        }
+        return super.findSetterInfo(config, annotated);
+    }
+
+    private static JsonSetter.Value rulesFor(RecordComponent component) {
+        if (component.getType().isPrimitive() || component.getType() == Optional.class) {
+            return JsonSetter.Value.empty();
+        }
+        AnnotatedType type = component.getAnnotatedType();
+        boolean nullElements = type instanceof AnnotatedParameterizedType generic
+                && Arrays.stream(generic.getAnnotatedActualTypeArguments()).anyMatch(NullRules::isNullable);
+        return JsonSetter.Value.construct(
+                isNullable(type) ? Nulls.DEFAULT : Nulls.FAIL, nullElements ? Nulls.DEFAULT : Nulls.FAIL);
+    }
+
+    private static boolean isNullable(AnnotatedType type) {
+        return type.isAnnotationPresent(Nullable.class);
+    }
+}
