@@ -1,0 +1,38 @@
+package dev.shardlog.bucket;
+
+import dev.shardlog.runtime.Failure;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a bucket is, and how to get in.
+ *
+ * @param endpoints equivalent base URLs, such as one for each process of the bundled store
+ * @param keys null to find credentials the usual AWS ways
+ */
+public record BucketConfig(
+        List<URI> endpoints,
+        String region,
+        String name,
+        @Nullable Keys keys) {
+    /** An access key and its secret. */
+    public record Keys(String accessKey, String secretKey) {
+        @Override
+        public String toString() {
+            return "access key " + accessKey;
+        }
+    }
+
+    public BucketConfig {
+        if (endpoints.isEmpty() || region.isEmpty() || name.isEmpty()) {
+            throw Failure.invalid("a bucket needs a name, a region and at least one endpoint");
+        }
+        for (URI endpoint : endpoints) {
+            if (endpoint.getHost() == null
+                    || !("http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme()))) {
+                throw Failure.invalid("the bucket's endpoint '" + endpoint + "' is not an http or https URL");
+            }
+        }
+    }
+}

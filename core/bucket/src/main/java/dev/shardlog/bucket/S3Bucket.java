@@ -1,0 +1,227 @@
+package dev.shardlog.bucket;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.async.AsyncRequestBody;
+import software.amazon.awssdk.core.async.AsyncResponseTransformer;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+
+/**
+ * A cluster's keys in a bucket of any store that speaks the S3 API. Call it on its loop. The SDK builds and signs
+ * requests on a thread of its own, so the loop never waits for it.
+ */
+public final class S3Bucket implements Bucket, AutoCloseable {
+    /** The largest object that the bundled store takes. */
+    public static final int MAX_OBJECT_BYTES = 64 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(S3Bucket.class);
+    private static final int MAX_CALLS = 1024;
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
+    /** S3 closes a connection that has been idle for about 20 s, and the SDK's pool one idle for 5 s. */
+    private static final Duration WARM_PERIOD = Duration.ofSeconds(4);
+
+    private static final String WARM_UP_KEY = "warm-up";
+
+    private final Loop loop;
+    private final BucketConfig config;
+    private final String root;
+    private final Steering steering;
+    private final boolean[] probing;
+    private final ExecutorService caller = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("s3-calls").daemon().factory());
+    private final CompletableFuture<S3Clients> clients;
+    private int calls;
+    private String lastComplaint = "";
+    private volatile boolean closed;
+
+    /** Every key is stored under {@code cluster + "/"}, so that clusters can share a bucket. */
+    public S3Bucket(Loop loop, BucketConfig config, String cluster) {
+        this(loop, config, cluster, TIMEOUT);
+    }
+
+    public S3Bucket(Loop loop, BucketConfig config, String cluster, Duration timeout) {
+        this.loop = loop;
+        this.config = config;
+        this.root = cluster + "/";
+        int endpoints = config.endpoints().size();
+        this.steering = new Steering(endpoints, loop.random().nextInt(endpoints));
+        this.probing = new boolean[endpoints];
+        this.clients = CompletableFuture.supplyAsync(() -> new S3Clients(config, MAX_CALLS, timeout), caller);
+        loop.execute(() -> {
+            // The SDK takes some hundreds of milliseconds to load what a first call needs.
+            loop.detach(get(WARM_UP_KEY).thenCompose(any -> list(WARM_UP_KEY, "")));
+            loop.every(PROBE_PERIOD, this::probeDoubted);
+        });
+    }
+
+    /**
+     * For a node whose first PUT must be as quick as any other: stores one small object now, and keeps about this many
+     * connections open. Any thread may call, once.
+     */
+    public void keepWarm(int connections) {
+        Runnable touch = () -> {
+            for (int connection = 0; connection < connections; connection++) {
+                loop.detach(call(this::headBucket));
+            }
+        };
+        loop.execute(() -> {
+            loop.detach(loop.retry(PROBE_PERIOD, () -> !closed, () -> put(WARM_UP_KEY, new byte[1])));
+            touch.run();
+            loop.every(WARM_PERIOD, touch);
+        });
+    }
+
+    /** The value of the header {@code x-amz-checksum-crc32c}. */
+    public static String checksumHeader(int crc32c) {
+        byte[] bytes = new byte[Integer.BYTES];
+        Bytes.putInt(bytes, 0, crc32c);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    @Override
+    public CompletableFuture<Done> put(String key, byte[] contents) {
+        return call(s3 -> s3.putObject(
+                        put -> put.bucket(config.name())
+                                .key(root + key)
+                                .checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
+                        AsyncRequestBody.fromBytesUnsafe(contents))
+                .thenApply(stored -> Done.DONE));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key) {
+        return fetch(key, null);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
+        if (offset < 0 || length < 1) {
+            // S3 ignores a malformed range, and would send the whole object.
+            return failedFuture(Failure.invalid("cannot read " + length + " bytes at offset " + offset));
+        }
+        return fetch(key, "bytes=" + offset + "-" + (offset + length - 1));
+    }
+
+    private CompletableFuture<Optional<byte[]>> fetch(String key, @Nullable String range) {
+        return call(s3 -> s3.getObject(
+                        get -> get.bucket(config.name()).key(root + key).range(range),
+                        AsyncResponseTransformer.toBytes())
+                .thenApply(found -> Optional.of(found.asByteArrayUnsafe()))
+                .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : failedFuture(error)));
+    }
+
+    @Override
+    public CompletableFuture<Listing> list(String prefix, String startAfter) {
+        return call(s3 -> s3.listObjectsV2(list -> list.bucket(config.name())
+                        .prefix(root + prefix)
+                        .startAfter(startAfter.isEmpty() ? null : root + startAfter))
+                .thenApply(page -> {
+                    List<Item> items = page.contents().stream()
+                            .map(item -> new Item(item.key().substring(root.length()), item.size()))
+                            .toList();
+                    if (page.isTruncated() && items.isEmpty()) {
+                        throw Failure.retryable("the store cut a listing short before its first key");
+                    }
+                    return new Listing(items, page.isTruncated());
+                }));
+    }
+
+    @Override
+    public CompletableFuture<Done> delete(List<String> keys) {
+        if (keys.isEmpty()) {
+            return Done.now();
+        }
+        List<ObjectIdentifier> objects = keys.stream()
+                .map(key -> ObjectIdentifier.builder().key(root + key).build())
+                .toList();
+        return call(s3 -> s3.deleteObjects(request -> request.bucket(config.name())
+                        .delete(delete -> delete.objects(objects).quiet(true)))
+                .thenApply(result -> {
+                    if (!result.errors().isEmpty()) {
+                        throw Failure.unknown(
+                                "the store kept " + result.errors().size() + " keys, such as "
+                                        + result.errors().getFirst());
+                    }
+                    return Done.DONE;
+                }));
+    }
+
+    private CompletableFuture<Done> headBucket(S3AsyncClient s3) {
+        return s3.headBucket(head -> head.bucket(config.name())).thenApply(found -> Done.DONE);
+    }
+
+    private void probeDoubted() {
+        for (int each = 0; each < probing.length && probing.length > 1; each++) {
+            int endpoint = each;
+            if (!probing[endpoint] && steering.isInDoubt(endpoint, loop.nowNs())) {
+                probing[endpoint] = true;
+                loop.when(
+                        call(endpoint, this::headBucket),
+                        answered -> probing[endpoint] = false,
+                        failure -> probing[endpoint] = false);
+            }
+        }
+    }
+
+    private <T> CompletableFuture<T> call(Function<S3AsyncClient, CompletableFuture<T>> request) {
+        return call(steering.choose(loop.nowNs()), request);
+    }
+
+    private <T> CompletableFuture<T> call(int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
+        if (closed) {
+            return failedFuture(Failure.retryable("the bucket's client is closed"));
+        }
+        if (calls == MAX_CALLS) {
+            return failedFuture(new Failure(Failure.Kind.OVERLOADED, MAX_CALLS + " calls wait for the object store"));
+        }
+        calls++;
+        steering.began(endpoint, loop.nowNs());
+        return clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller)
+                .handleAsync((value, error) -> finish(endpoint, value, error), loop);
+    }
+
+    private <T> T finish(int endpoint, T value, @Nullable Throwable error) {
+        calls--;
+        Throwable cause = error == null ? null : S3Errors.unwrap(error);
+        steering.ended(endpoint, cause == null || !S3Errors.blamesEndpoint(cause), loop.nowNs());
+        if (cause == null) {
+            return value;
+        }
+        Failure failure = S3Errors.classify(
+                "bucket " + config.name() + " at " + config.endpoints().get(endpoint), cause);
+        if (!failure.isPassing() && !failure.kind().name().equals(lastComplaint)) {
+            lastComplaint = failure.kind().name();
+            LOG.error("{}", failure.getMessage());
+        }
+        throw failure;
+    }
+
+    /** Any thread may call. It returns at once, and calls under way fail. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            caller.execute(() -> clients.join().close());
+            caller.shutdown();
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package dev.shardlog.bucket;
+
+import static software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.async.SdkAsyncHttpClient;
+import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.scheme.AuthScheme;
+import software.amazon.awssdk.http.auth.spi.signer.AsyncSignRequest;
+import software.amazon.awssdk.http.auth.spi.signer.AsyncSignedRequest;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignRequest;
+import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
+import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.identity.spi.IdentityProvider;
+import software.amazon.awssdk.identity.spi.IdentityProviders;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
+
+/** The AWS SDK, set up for single attempts at bulk data: one client for each endpoint, on one connection pool. */
+final class S3Clients implements AutoCloseable {
+    private final SdkAsyncHttpClient http;
+    private final List<S3AsyncClient> clients;
+
+    S3Clients(BucketConfig config, int maxConnections, Duration timeout) {
+        http = NettyNioAsyncHttpClient.builder()
+                .eventLoopGroupBuilder(SdkEventLoopGroup.builder()
+                        .numberOfThreads(2)
+                        .threadFactory(new DefaultThreadFactory("s3-io", true)))
+                .maxConcurrency(maxConnections)
+                .connectionTimeout(Duration.ofSeconds(2))
+                .build();
+        clients = config.endpoints().stream()
+                .map(endpoint -> build(config, endpoint, timeout))
+                .toList();
+    }
+
+    S3AsyncClient get(int endpoint) {
+        return clients.get(endpoint);
+    }
+
+    private S3AsyncClient build(BucketConfig config, URI endpoint, Duration timeout) {
+        BucketConfig.Keys keys = config.keys();
+        return S3AsyncClient.builder()
+                .httpClient(http)
+                .endpointOverride(endpoint)
+                .region(Region.of(config.region()))
+                .defaultsMode(
+                        DefaultsMode.STANDARD) // Were the environment to choose "auto", it would probe the network.
+                .credentialsProvider(
+                        keys == null
+                                ? DefaultCredentialsProvider.builder().build()
+                                : StaticCredentialsProvider.create(
+                                        AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())))
+                .forcePathStyle(true)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .putAuthScheme(new HeadersOnly())
+                .overrideConfiguration(
+                        sdk -> sdk.retryStrategy(AwsRetryStrategy.doNotRetry()).apiCallTimeout(timeout))
+                .asyncConfiguration(async -> async.advancedOption(FUTURE_COMPLETION_EXECUTOR, Runnable::run))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(S3AsyncClient::close);
+        http.close();
+    }
+
+    /** SigV4 that leaves a PUT's body out of the signature. Its CRC32C is in a signed header, at far less cost. */
+    private static final class HeadersOnly
+            implements AuthScheme<AwsCredentialsIdentity>, HttpSigner<AwsCredentialsIdentity> {
+        private final AwsV4HttpSigner standard = AwsV4HttpSigner.create();
+
+        @Override
+        public String schemeId() {
+            return AwsV4AuthScheme.SCHEME_ID;
+        }
+
+        @Override
+        public IdentityProvider<AwsCredentialsIdentity> identityProvider(IdentityProviders providers) {
+            return providers.identityProvider(AwsCredentialsIdentity.class);
+        }
+
+        @Override
+        public HttpSigner<AwsCredentialsIdentity> signer() {
+            return this;
+        }
+
+        @Override
+        public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
+            return standard.sign(request);
+        }
+
+        @Override
+        public CompletableFuture<AsyncSignedRequest> signAsync(
+                AsyncSignRequest<? extends AwsCredentialsIdentity> request) {
+            if (request.request().method() != SdkHttpMethod.PUT) {
+                return standard.signAsync(request);
+            }
+            return standard.signAsync(request.toBuilder()
+                            .payload(null)
+                            .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false)
+                            .build())
+                    .thenApply(signed -> signed.toBuilder()
+                            .payload(request.payload().orElse(null))
+                            .build());
+        }
+    }
+}

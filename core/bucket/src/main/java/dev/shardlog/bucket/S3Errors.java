@@ -1,0 +1,62 @@
+package dev.shardlog.bucket;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Failure.Kind;
+import java.util.concurrent.CompletionException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Says what an error of the SDK lets a caller conclude. */
+final class S3Errors {
+    private S3Errors() {}
+
+    static Throwable unwrap(Throwable error) {
+        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    }
+
+    /** Only this code means "absent". A bare 404 may come from a proxy, or stand for a missing bucket. */
+    static boolean isAbsentKey(Throwable error) {
+        return error instanceof S3Exception refusal && code(refusal).equals("NoSuchKey");
+    }
+
+    /** Whether another endpoint may do better. Throttling and internal errors belong to the whole store. */
+    static boolean blamesEndpoint(Throwable error) {
+        return error instanceof S3Exception refusal
+                ? refusal.statusCode() > 501 && !code(refusal).equals("SlowDown")
+                : !(error instanceof Failure);
+    }
+
+    static Failure classify(String where, Throwable error) {
+        if (error instanceof Failure failure) {
+            return failure;
+        }
+        if (!(error instanceof S3Exception refusal)) {
+            return Failure.unknown(where + " did not answer: " + error.getMessage());
+        }
+        int status = refusal.statusCode();
+        String code = code(refusal);
+        Kind kind = switch (code) {
+            case "SlowDown" -> Kind.OVERLOADED;
+            case "EntityTooLarge" -> Kind.TOO_LARGE;
+            case "RequestTimeout", "RequestTimeTooSkewed", "ExpiredToken", "BadDigest", "OperationAborted" ->
+                Kind.RETRYABLE;
+            default ->
+                switch (status) {
+                    case 401, 403 -> Kind.DENIED;
+                    case 413 -> Kind.TOO_LARGE;
+                    case 429, 507 -> Kind.OVERLOADED;
+                    default -> status >= 500 && status != 501 ? Kind.UNKNOWN : Kind.INVALID;
+                };
+        };
+        String said = refusal.awsErrorDetails() == null
+                ? null
+                : refusal.awsErrorDetails().errorMessage();
+        return new Failure(kind, where + " answered " + status + " " + code + (said == null ? "" : ": " + said));
+    }
+
+    private static String code(S3Exception refusal) {
+        String code = refusal.awsErrorDetails() == null
+                ? null
+                : refusal.awsErrorDetails().errorCode();
+        return code == null ? "" : code;
+    }
+}

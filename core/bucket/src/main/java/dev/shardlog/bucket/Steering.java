@@ -1,0 +1,59 @@
+package dev.shardlog.bucket;
+
+import java.time.Duration;
+
+/** Spreads calls over equivalent endpoints, and keeps them away from one that refuses or has gone quiet. */
+final class Steering {
+    /** A wrong doubt only shifts load for a moment, so this is short. */
+    private static final long SILENCE_NS = Duration.ofMillis(300).toNanos();
+
+    private final int[] outstanding;
+    private final boolean[] failed;
+    private final long[] quietSinceNs;
+    private int turn;
+
+    Steering(int endpoints, int firstTurn) {
+        outstanding = new int[endpoints];
+        failed = new boolean[endpoints];
+        quietSinceNs = new long[endpoints];
+        turn = firstTurn;
+    }
+
+    /** The least busy of the endpoints in least doubt. Equals take turns. */
+    int choose(long nowNs) {
+        turn = (turn + 1) % outstanding.length;
+        int best = turn;
+        for (int step = 1; step < outstanding.length; step++) {
+            int other = (turn + step) % outstanding.length;
+            int order = Integer.compare(doubt(other, nowNs), doubt(best, nowNs));
+            if (order < 0 || (order == 0 && outstanding[other] < outstanding[best])) {
+                best = other;
+            }
+        }
+        return best;
+    }
+
+    void began(int endpoint, long nowNs) {
+        if (outstanding[endpoint]++ == 0) {
+            quietSinceNs[endpoint] = nowNs;
+        }
+    }
+
+    void ended(int endpoint, boolean healthy, long nowNs) {
+        outstanding[endpoint]--;
+        failed[endpoint] = !healthy;
+        quietSinceNs[endpoint] = nowNs;
+    }
+
+    /** An endpoint in doubt gets no calls, so only a probe can clear it. */
+    boolean isInDoubt(int endpoint, long nowNs) {
+        return doubt(endpoint, nowNs) > 0;
+    }
+
+    private int doubt(int endpoint, long nowNs) {
+        if (failed[endpoint]) {
+            return 2;
+        }
+        return outstanding[endpoint] > 0 && nowNs - quietSinceNs[endpoint] > SILENCE_NS ? 1 : 0;
+    }
+}
