@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -175,6 +176,11 @@ public final class Entry {
 
     public int checksum() {
         return Bytes.getInt(array, at + CRC_AT);
+    }
+
+    /** The same entry in an array of its own. */
+    public Entry copy() {
+        return new Entry(Arrays.copyOfRange(array, at, at + size()), 0);
     }
 
     public void copyTo(ByteBuffer target) {

@@ -1,0 +1,14 @@
+package dev.shardlog.log;
+
+import java.time.Duration;
+
+/**
+ * The sizes and periods of a shard's log.
+ *
+ * @param producers how many producers a shard remembers
+ * @param producerIdle how long it remembers one that sends it nothing
+ * @param checkpointEveryBytes the least that is logged between checkpoints, and so about what a takeover replays
+ */
+public record LogTuning(int producers, Duration producerIdle, int checkpointEveryBytes) {
+    public static final LogTuning DEFAULT = new LogTuning(16_384, Duration.ofDays(1), 128 << 10);
+}

@@ -1,0 +1,84 @@
+package dev.shardlog.log;
+
+import static dev.shardlog.runtime.Invariants.require;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.runtime.Failure;
+
+/** A segment that this writer is appending to, and how far it has got. */
+final class OpenSegment implements Loglet.Listener {
+    final Segment segment;
+    final long openedNs;
+    private final Loglet.Appender appender;
+    private final Runnable onProgress;
+    private long appendedLength;
+    private long durableLength;
+    private long bytes;
+    private boolean broken;
+
+    OpenSegment(Segment segment, Loglet loglet, long openedNs, Runnable onProgress) {
+        this.segment = segment;
+        this.openedNs = openedNs;
+        this.onProgress = onProgress;
+        this.appender = loglet.open(this);
+    }
+
+    /** Frames the next block and appends it. */
+    Block append(int span, byte[] array) {
+        Block block = Block.frame(segment.id(), appendedLength, span, array);
+        send(block);
+        return block;
+    }
+
+    /** Appends a batch that was framed for another segment. */
+    void carry(Batch batch) {
+        require(segment.offsetOf(batch.position()) == appendedLength, "a carried batch keeps its positions");
+        send(batch.block().movedTo(segment.id(), appendedLength));
+    }
+
+    private void send(Block block) {
+        appendedLength = block.nextOffset();
+        bytes += block.size();
+        if (!broken) {
+            appender.append(block);
+        }
+    }
+
+    @Override
+    public void durable(long tail) {
+        require(durableLength <= tail && tail <= appendedLength, "a durable tail rises, within what was appended");
+        durableLength = tail;
+        onProgress.run();
+    }
+
+    @Override
+    public void broken(Failure cause) {
+        broken = true;
+        onProgress.run();
+    }
+
+    void close() {
+        appender.close();
+    }
+
+    long appendedLength() {
+        return appendedLength;
+    }
+
+    long durableLength() {
+        return durableLength;
+    }
+
+    long durableUntil() {
+        return segment.positionAfter(durableLength);
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    boolean isBroken() {
+        return broken;
+    }
+}

@@ -1,0 +1,166 @@
+package dev.shardlog.log;
+
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells new entries from resends in one shard. It covers pending entries too, and a checkpoint leaves those out.
+ *
+ * <pre>
+ * checkpoint: | as of position:8 | watermark:8 | producers:4 | producer...
+ * producer:   | issued:8 | nonce:8 | receipts:4 | receipt...
+ * receipt:    | sequence:8 | position:8 | timestamp:8 | checksum:4
+ * </pre>
+ */
+final class ProducerTable {
+    /** What an offered entry is. */
+    sealed interface Match {}
+
+    record Fresh() implements Match {}
+
+    record Resend(Receipt original) implements Match {}
+
+    record Refused(Verdict verdict) implements Match {}
+
+    private static final Match FRESH = new Fresh();
+    private static final int HEADER_BYTES = 20;
+    private static final int PRODUCER_BYTES = 20;
+    private static final int RECEIPT_BYTES = 28;
+
+    private final Map<ProducerId, ArrayDeque<Receipt>> histories = new HashMap<>();
+    private final LogTuning tuning;
+
+    /** An unknown producer issued before this may be a forgotten one. */
+    private long watermarkMicros;
+
+    ProducerTable(LogTuning tuning) {
+        this.tuning = tuning;
+    }
+
+    /** The position that a checkpoint reflects everything below. */
+    static long asOf(ByteBuffer checkpoint) {
+        return checkpoint.getLong(0);
+    }
+
+    static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint) {
+        ProducerTable table = new ProducerTable(tuning);
+        table.watermarkMicros = checkpoint.position(Long.BYTES).getLong();
+        for (int producers = checkpoint.getInt(); producers > 0; producers--) {
+            ArrayDeque<Receipt> history = table.historyOf(new ProducerId(checkpoint.getLong(), checkpoint.getLong()));
+            for (int receipts = checkpoint.getInt(); receipts > 0; receipts--) {
+                history.addLast(new Receipt(
+                        history,
+                        checkpoint.getLong(),
+                        checkpoint.getLong(),
+                        checkpoint.getLong(),
+                        checkpoint.getInt(),
+                        0));
+            }
+        }
+        return table;
+    }
+
+    Match match(Entry entry) {
+        ProducerId producer = entry.producer();
+        ArrayDeque<Receipt> history = histories.get(producer);
+        if (history == null && producer.issuedMicros() < watermarkMicros) {
+            return new Refused(Verdict.EXPIRED);
+        }
+        if (history == null || entry.sequence() > history.getLast().sequence) {
+            long last = history == null ? 0 : history.getLast().sequence;
+            if (entry.window() > 0 && entry.sequence() != last + 1) {
+                return new Refused(Verdict.OUT_OF_ORDER);
+            }
+            return history == null && isFull() ? new Refused(Verdict.OVERLOADED) : FRESH;
+        }
+        for (Receipt receipt : history) {
+            if (receipt.sequence == entry.sequence() && receipt.checksum == entry.checksum()) {
+                return new Resend(receipt);
+            }
+        }
+        return new Refused(Verdict.CONFLICT);
+    }
+
+    Receipt add(Entry entry, long position, long timestamp) {
+        ArrayDeque<Receipt> history = historyOf(entry.producer());
+        history.addLast(new Receipt(history, entry.sequence(), position, timestamp, entry.checksum(), entry.window()));
+        return history.getLast();
+    }
+
+    /** Whether enough producers are known that {@link #forget} should run before the table is full. */
+    boolean isCrowded() {
+        return histories.size() > tuning.producers() * 7L / 8;
+    }
+
+    /**
+     * Forgets the producers that have been idle too long, and the idlest others if the table is crowded. One with a
+     * pending entry stays, and so does one issued by a clock that runs ahead, which would lock out its juniors.
+     */
+    void forget(long released, long nowMicros) {
+        long idleSince = nowMicros - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
+        int keep = isCrowded() ? tuning.producers() * 3 / 4 : Integer.MAX_VALUE;
+        histories.entrySet().stream()
+                .filter(known -> known.getValue().getLast().position < released)
+                .filter(known -> known.getKey().issuedMicros() < nowMicros)
+                .filter(known -> keep != Integer.MAX_VALUE || known.getValue().getLast().timestamp < idleSince)
+                .sorted(Comparator.comparingLong(known -> known.getValue().getLast().position))
+                .toList()
+                .forEach(known -> {
+                    if (histories.size() > keep || known.getValue().getLast().timestamp < idleSince) {
+                        watermarkMicros =
+                                Math.max(watermarkMicros, known.getKey().issuedMicros() + 1);
+                        histories.remove(known.getKey());
+                    }
+                });
+    }
+
+    /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
+    byte[] checkpoint(long asOf) {
+        int size = HEADER_BYTES;
+        for (ArrayDeque<Receipt> history : histories.values()) {
+            size += PRODUCER_BYTES + RECEIPT_BYTES * history.size();
+        }
+        ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
+        int producers = 0;
+        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : histories.entrySet()) {
+            if (known.getValue().getFirst().position < asOf) {
+                producers++;
+                put(out, known.getKey(), known.getValue(), asOf);
+            }
+        }
+        size = out.position();
+        out.rewind().putLong(asOf).putLong(watermarkMicros).putInt(producers);
+        return Arrays.copyOf(out.array(), size);
+    }
+
+    private static void put(ByteBuffer out, ProducerId producer, ArrayDeque<Receipt> history, long asOf) {
+        int countAt =
+                out.putLong(producer.issuedMicros()).putLong(producer.nonce()).position();
+        out.putInt(0);
+        int count = 0;
+        for (Receipt receipt : history) {
+            if (receipt.position < asOf) {
+                count++;
+                out.putLong(receipt.sequence).putLong(receipt.position).putLong(receipt.timestamp);
+                out.putInt(receipt.checksum);
+            }
+        }
+        out.putInt(countAt, count);
+    }
+
+    private boolean isFull() {
+        return histories.size() >= tuning.producers();
+    }
+
+    private ArrayDeque<Receipt> historyOf(ProducerId producer) {
+        return histories.computeIfAbsent(producer, unknown -> new ArrayDeque<>(2));
+    }
+}

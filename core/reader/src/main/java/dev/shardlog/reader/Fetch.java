@@ -1,0 +1,31 @@
+package dev.shardlog.reader;
+
+import dev.shardlog.log.Mark;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+
+/** Asks a writer what it has released in several shards. It waits up to {@code waitMillis} for any to have news. */
+public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News> {
+    /**
+     * One reader's place.
+     *
+     * @param labelled whether it wants only writes whose segment is certain
+     */
+    public record Cursor(int shard, long from, int maxBytes, boolean labelled) {}
+
+    /**
+     * News for one cursor.
+     *
+     * @param cursor its place in the request
+     * @param first the position of the first of {@code blocks}
+     * @param blocks released batches from the one that covers the cursor; empty if the writer no longer has that one
+     */
+    public record Slice(int cursor, Mark mark, long first, byte[] blocks) {}
+
+    /**
+     * Every cursor in neither list is at the tail.
+     *
+     * @param unanswered the cursors that the writer cannot answer now
+     */
+    public record News(List<Slice> slices, List<Integer> unanswered) {}
+}

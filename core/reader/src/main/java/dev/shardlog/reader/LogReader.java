@@ -1,0 +1,229 @@
+package dev.shardlog.reader;
+
+import static dev.shardlog.runtime.Invariants.require;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Batch;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Mark;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads any shard from any position. Reads that wait at the tail share one poll for each writer. */
+public final class LogReader {
+    private static final Duration POLL_WAIT = Duration.ofMillis(100);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(700);
+    private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+    /** How long past its wait a read goes on looking for a writer that can tell it where the tail is. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    /** A writer's memory is unlikely to reach back further than this many segments. */
+    private static final int RECENT_SEGMENTS = 2;
+
+    private record Read(Fetch.Cursor cursor, long deadlineNs, CompletableFuture<Page> page) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Metadata metadata;
+    private final ChainReader chains;
+    private final Trigger poll;
+    private final List<Read> waiting = new ArrayList<>();
+
+    /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
+    public LogReader(Loop loop, Network network, Metadata metadata, Function<String, Backend> backends, Duration pace) {
+        this.loop = loop;
+        this.network = network;
+        this.metadata = metadata;
+        this.chains = new ChainReader(backends);
+        this.poll = new Trigger(loop, pace, this::poll);
+    }
+
+    /**
+     * Returns released writes from {@code from} on, or an empty page if there are none after {@code wait}. It fails with
+     * {@code GONE} below the head, and in a passing way while the writes cannot be reached. It never skips.
+     *
+     * @param labelled whether the page must name its segment; such a read also waits for a link in flight
+     */
+    public CompletableFuture<Page> read(int shard, long from, int maxBytes, Duration wait, boolean labelled) {
+        Read read = new Read(
+                new Fetch.Cursor(shard, from, maxBytes, labelled),
+                loop.nowNs() + wait.toNanos(),
+                new CompletableFuture<>());
+        enqueue(read);
+        return read.page();
+    }
+
+    /**
+     * For each shard, a position at or past every write acknowledged before this call. A shard is absent if its writer
+     * does not answer, or cannot confirm that it still owns it.
+     */
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        ClusterState state = metadata.state();
+        Map<Address, List<Integer>> byWriter = new LinkedHashMap<>();
+        for (int shard : shards) {
+            Member owner = state.version() == 0 ? null : state.ownerOf(shard);
+            if (owner != null) {
+                byWriter.computeIfAbsent(owner.address(), address -> new ArrayList<>())
+                        .add(shard);
+            }
+        }
+        Map<Integer, Long> tails = new TreeMap<>();
+        List<CompletableFuture<Done>> calls = new ArrayList<>();
+        byWriter.forEach((writer, owned) -> calls.add(network.call(writer, new ConfirmTails(owned), CONFIRM_TIMEOUT)
+                .handle((answer, unreachable) -> {
+                    if (answer != null) {
+                        tails.putAll(answer.tails());
+                    }
+                    return Done.DONE;
+                })));
+        return Futures.all(calls).thenApply(done -> tails);
+    }
+
+    private void enqueue(Read read) {
+        waiting.add(read);
+        poll.request();
+    }
+
+    private void poll() {
+        ClusterState state = metadata.state();
+        List<Read> reads = List.copyOf(waiting);
+        waiting.clear();
+        Map<Address, List<Read>> byWriter = new LinkedHashMap<>();
+        for (Read read : reads) {
+            try {
+                Member owner = state.version() == 0 || isOld(read)
+                        ? null
+                        : state.ownerOf(read.cursor().shard());
+                if (owner == null) {
+                    readBackend(read, null);
+                } else {
+                    byWriter.computeIfAbsent(owner.address(), address -> new ArrayList<>())
+                            .add(read);
+                }
+            } catch (Failure refusal) {
+                read.page().completeExceptionally(refusal);
+            }
+        }
+        byWriter.forEach(this::fetch);
+    }
+
+    private boolean isOld(Read read) {
+        List<Segment> segments = chainOf(read).segments();
+        return !segments.isEmpty()
+                && read.cursor().from()
+                        < segments.get(Math.max(0, segments.size() - RECENT_SEGMENTS))
+                                .start();
+    }
+
+    private void fetch(Address writer, List<Read> reads) {
+        long waitNs = POLL_WAIT.toNanos();
+        for (Read read : reads) {
+            waitNs = Math.clamp(read.deadlineNs() - loop.nowNs(), 0, waitNs);
+        }
+        Fetch fetch = new Fetch(reads.stream().map(Read::cursor).toList(), (int) Math.ceilDiv(waitNs, 1_000_000));
+        loop.when(
+                network.call(writer, fetch, POLL_TIMEOUT),
+                news -> hear(reads, news),
+                failure -> reads.forEach(read -> readBackend(read, null)));
+    }
+
+    private void hear(List<Read> reads, Fetch.News news) {
+        BitSet handled = new BitSet();
+        for (Fetch.Slice slice : news.slices()) {
+            handled.set(slice.cursor());
+            take(reads.get(slice.cursor()), slice);
+        }
+        for (int cursor : news.unanswered()) {
+            handled.set(cursor);
+            readBackend(reads.get(cursor), null);
+        }
+        for (int cursor = handled.nextClearBit(0); cursor < reads.size(); cursor = handled.nextClearBit(cursor + 1)) {
+            Read read = reads.get(cursor);
+            if (loop.nowNs() - read.deadlineNs() >= 0) {
+                read.page().complete(new Page(read.cursor().from(), List.of(), null));
+            } else {
+                enqueue(read);
+            }
+        }
+    }
+
+    private void take(Read read, Fetch.Slice slice) {
+        long from = read.cursor().from();
+        Segment segment = read.cursor().labelled() ? chainOf(read).covering(from) : null;
+        long until = !read.cursor().labelled()
+                ? Long.MAX_VALUE
+                : segment == null ? from : ChainReader.readableUntil(segment, slice.mark());
+        List<Batch> batches = new ArrayList<>();
+        long position = slice.first();
+        try {
+            for (Block block : Block.split(slice.blocks())) {
+                Batch batch = new Batch(position, block);
+                position = batch.next();
+                if (position <= until) {
+                    batches.add(batch);
+                }
+            }
+        } catch (Failure damagedOnTheWay) {
+            batches.clear();
+        }
+        if (batches.isEmpty()) {
+            readBackend(read, slice.mark());
+        } else {
+            require(slice.first() <= from && from < batches.getFirst().next(), "a slice covers its cursor");
+            read.page().complete(new Page(from, batches, segment));
+        }
+    }
+
+    private void readBackend(Read read, @Nullable Mark mark) {
+        Fetch.Cursor cursor = read.cursor();
+        Chain chain = chainOf(read);
+        Segment segment = chain.covering(cursor.from());
+        long until = segment == null ? 0 : ChainReader.readableUntil(segment, mark);
+        if (cursor.from() < chain.head()) {
+            read.page()
+                    .completeExceptionally(new Failure(
+                            Failure.Kind.GONE,
+                            "shard " + cursor.shard() + " is cleaned up below position " + chain.head()));
+        } else if (segment != null && cursor.from() < until) {
+            loop.when(
+                    chains.read(segment, cursor.from(), until, cursor.maxBytes()),
+                    batches -> read.page().complete(new Page(cursor.from(), batches, segment)),
+                    read.page()::completeExceptionally);
+        } else if (loop.hasElapsed(read.deadlineNs(), GRACE)) {
+            read.page()
+                    .completeExceptionally(Failure.retryable("shard " + cursor.shard() + " has no reachable writer"));
+        } else {
+            loop.schedule(RETRY_PAUSE, () -> enqueue(read));
+        }
+    }
+
+    private Chain chainOf(Read read) {
+        ClusterState state = metadata.state();
+        return state.version() == 0
+                ? Chain.EMPTY
+                : state.shard(read.cursor().shard()).chain();
+    }
+}

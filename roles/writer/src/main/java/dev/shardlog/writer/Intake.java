@@ -1,0 +1,110 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Takes appends in, within a bound on memory, and sees that each is answered within a bound on time. */
+final class Intake {
+    /** The promise is two seconds, and the check runs only once a tick. */
+    private static final Duration LONGEST_WAIT = Duration.ofMillis(1800);
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final OwnedShards shards;
+    private final long limitBytes;
+    private final Trigger send;
+    private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
+    private final ArrayDeque<Reply> withNews = new ArrayDeque<>();
+
+    /** At least what the shards hold. Recounting them for every request would cost more than it is worth. */
+    private long heldBytesAtMost;
+
+    private long refusals;
+
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, long limitBytes) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.shards = shards;
+        this.limitBytes = limitBytes;
+        this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
+    }
+
+    CompletableFuture<Append.Answers> append(Append append, Consumer<Append.Answers> earlyParts) {
+        int shardCount = metadata.state().shards().size();
+        if (shardCount == 0) {
+            throw Failure.retryable("this writer has not reached the metadata store yet");
+        }
+        List<Entry> entries = Entry.split(append.entries(), 0, append.entries().length);
+        if (entries.isEmpty()) {
+            throw Failure.invalid("an append with no entries");
+        }
+        entries.forEach(entry -> entry.verify(shardCount));
+        if (heldBytesAtMost >= limitBytes / 2) {
+            heldBytesAtMost = heldBytes();
+        }
+        Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
+        inFlight.addLast(reply);
+        for (int place = 0; place < entries.size(); place++) {
+            Entry entry = entries.get(place);
+            OwnedShard shard = shards.get(entry.shard());
+            if (shard == null) {
+                reply.refuse(place, Verdict.MOVED);
+            } else {
+                boolean hasRoom = hasRoom(shard);
+                heldBytesAtMost += hasRoom ? entry.size() : 0;
+                refusals += hasRoom ? 0 : 1;
+                shard.offer(entry, reply, place, hasRoom);
+            }
+        }
+        return reply.last();
+    }
+
+    /** Half of the memory goes to whoever asks first. The rest is shared evenly, so stuck shards starve no others. */
+    private boolean hasRoom(OwnedShard shard) {
+        return heldBytesAtMost < limitBytes / 2
+                || (heldBytesAtMost < limitBytes
+                        && shard.heldBytes() < limitBytes / 2 / shards.all().size());
+    }
+
+    long heldBytes() {
+        long held = 0;
+        for (OwnedShard shard : shards.all()) {
+            held += shard.heldBytes();
+        }
+        return held;
+    }
+
+    /** How many entries have met full queues. */
+    long refusals() {
+        return refusals;
+    }
+
+    void expire() {
+        while (!inFlight.isEmpty()
+                && (inFlight.getFirst().isFinished() || loop.hasElapsed(inFlight.getFirst().arrivedNs, LONGEST_WAIT))) {
+            inFlight.removeFirst().expire();
+        }
+        shards.all().forEach(OwnedShard::dropExpired);
+    }
+
+    private void hasNews(Reply reply) {
+        withNews.addLast(reply);
+        send.request();
+    }
+
+    private void sendNews() {
+        while (!withNews.isEmpty()) {
+            withNews.removeFirst().send();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A shard in one epoch that this run of the writer holds: first being taken over, then with a log that takes entries. */
+final class OwnedShard {
+    private record Parked(Entry entry, Reply reply, int place) {}
+
+    final int number;
+    final int epoch;
+    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+    private long parkedBytes;
+    private @Nullable ShardLog log;
+    private String waitingFor = "its takeover";
+    private boolean closed;
+
+    OwnedShard(int number, int epoch) {
+        this.number = number;
+        this.epoch = epoch;
+    }
+
+    /** The log, from the moment that it has a link to propose. */
+    @Nullable
+    ShardLog log() {
+        return log;
+    }
+
+    @Nullable
+    ShardLog writableLog() {
+        return log != null && log.isWritable() ? log : null;
+    }
+
+    void start(ShardLog started) {
+        log = started;
+        waitingFor = "its first link";
+    }
+
+    /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
+    void offer(Entry entry, Reply reply, int place, boolean hasRoom) {
+        if (log != null && log.isWritable()) {
+            log.offer(entry, reply, place, hasRoom);
+        } else if (hasRoom) {
+            // A copy, so that the bytes counted are all that stays reachable.
+            parked.addLast(new Parked(entry.copy(), reply, place));
+            parkedBytes += entry.size();
+        } else {
+            reply.refuse(place, Verdict.OVERLOADED);
+        }
+    }
+
+    void observe(Chain chain) {
+        if (log != null) {
+            log.observe(chain);
+            while (log.isWritable() && !parked.isEmpty()) {
+                Parked first = unpark();
+                log.offer(first.entry(), first.reply(), first.place(), true);
+            }
+        }
+    }
+
+    /** Drops the parked entries whose requests have been refused for waiting too long. */
+    void dropExpired() {
+        while (!parked.isEmpty() && parked.getFirst().reply().isFinished()) {
+            unpark();
+        }
+    }
+
+    private Parked unpark() {
+        Parked first = parked.removeFirst();
+        parkedBytes -= first.entry().size();
+        return first;
+    }
+
+    void close() {
+        closed = true;
+        parked.forEach(waiting -> waiting.reply().refuse(waiting.place(), Verdict.MOVED));
+        if (log != null) {
+            log.close();
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    long heldBytes() {
+        return parkedBytes + (log == null ? 0 : log.unreleasedBytes());
+    }
+
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    void waitFor(String what) {
+        waitingFor = what;
+    }
+}

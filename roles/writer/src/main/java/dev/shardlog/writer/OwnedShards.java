@@ -1,0 +1,41 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.log.ShardLog;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that a writer owns, by number. */
+final class OwnedShards {
+    private @Nullable OwnedShard[] byNumber = new OwnedShard[0];
+    private final List<OwnedShard> all = new ArrayList<>();
+
+    @Nullable
+    OwnedShard get(int shard) {
+        return shard >= 0 && shard < byNumber.length ? byNumber[shard] : null;
+    }
+
+    @Nullable
+    ShardLog writableLog(int shard) {
+        OwnedShard owned = get(shard);
+        return owned == null ? null : owned.writableLog();
+    }
+
+    List<OwnedShard> all() {
+        return all;
+    }
+
+    void add(OwnedShard owned) {
+        if (owned.number >= byNumber.length) {
+            byNumber = Arrays.copyOf(byNumber, 2 * owned.number + 1);
+        }
+        byNumber[owned.number] = owned;
+        all.add(owned);
+    }
+
+    void remove(OwnedShard owned) {
+        byNumber[owned.number] = null;
+        all.remove(owned);
+    }
+}

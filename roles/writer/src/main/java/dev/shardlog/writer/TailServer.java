@@ -1,0 +1,134 @@
+package dev.shardlog.writer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Batch;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.reader.ConfirmTails;
+import dev.shardlog.reader.Fetch;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells readers what has been released, and gives them the batches that are still in memory. */
+final class TailServer {
+    private static final int ANSWER_BYTES = 8 << 20;
+    private static final int MAX_PARKED = 4096;
+
+    private record Parked(Fetch fetch, CompletableFuture<Fetch.News> answer, Loop.Timer timer) {}
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final OwnedShards shards;
+    private final TailCache cache;
+    private final Trigger wake;
+    private final ArrayDeque<Parked> parked = new ArrayDeque<>();
+
+    TailServer(Loop loop, Metadata metadata, OwnedShards shards, TailCache cache) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.shards = shards;
+        this.cache = cache;
+        this.wake = new Trigger(loop, Duration.ofMillis(1), this::answerParked);
+    }
+
+    CompletableFuture<Fetch.News> fetch(Fetch fetch) {
+        if (fetch.waitMillis() <= 0 || hasNews(fetch) || parked.size() >= MAX_PARKED) {
+            return completedFuture(newsFor(fetch));
+        }
+        CompletableFuture<Fetch.News> answer = new CompletableFuture<>();
+        Loop.Timer timer = loop.schedule(Duration.ofMillis(fetch.waitMillis()), () -> {
+            answer.complete(newsFor(fetch));
+            wake.request();
+        });
+        parked.addLast(new Parked(fetch, answer, timer));
+        return answer;
+    }
+
+    /** A writer that was deposed without knowing it must not pass off its tail as the shard's. */
+    CompletableFuture<ConfirmTails.Tails> confirm(ConfirmTails request) {
+        return metadata.sync().thenApply(state -> {
+            Map<Integer, Long> tails = new TreeMap<>();
+            for (int number : request.shards()) {
+                OwnedShard shard = shards.get(number);
+                ShardLog log = shards.writableLog(number);
+                if (shard != null
+                        && log != null
+                        && shard.epoch == state.shard(number).chain().epoch()) {
+                    tails.put(number, log.tail());
+                }
+            }
+            return new ConfirmTails.Tails(tails);
+        });
+    }
+
+    /** Call when any tail or mark may have moved. */
+    void mayHaveNews() {
+        if (!parked.isEmpty()) {
+            wake.request();
+        }
+    }
+
+    private void answerParked() {
+        for (int remaining = parked.size(); remaining > 0; remaining--) {
+            Parked first = parked.removeFirst();
+            if (first.answer().isDone()) {
+                continue;
+            }
+            if (hasNews(first.fetch())) {
+                first.timer().cancel();
+                first.answer().complete(newsFor(first.fetch()));
+            } else {
+                parked.addLast(first);
+            }
+        }
+    }
+
+    private boolean hasNews(Fetch fetch) {
+        for (Fetch.Cursor cursor : fetch.cursors()) {
+            ShardLog log = shards.writableLog(cursor.shard());
+            if (log != null && cursor.from() < limitFor(cursor, log)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static long limitFor(Fetch.Cursor cursor, ShardLog log) {
+        return cursor.labelled() ? log.mark().position() : log.tail();
+    }
+
+    private Fetch.News newsFor(Fetch fetch) {
+        List<Fetch.Slice> slices = new ArrayList<>();
+        List<Integer> unanswered = new ArrayList<>();
+        int room = ANSWER_BYTES;
+        for (int place = 0; place < fetch.cursors().size(); place++) {
+            Fetch.Cursor cursor = fetch.cursors().get(place);
+            ShardLog log = shards.writableLog(cursor.shard());
+            if (log == null) {
+                unanswered.add(place);
+                continue;
+            }
+            cache.follow(cursor.shard());
+            if (cursor.from() < limitFor(cursor, log) && room > 0) {
+                List<Batch> batches = cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
+                byte[] blocks = Block.join(batches.stream().map(Batch::block).toList());
+                long first =
+                        batches.isEmpty() ? cursor.from() : batches.getFirst().position();
+                slices.add(new Fetch.Slice(place, log.mark(), first, blocks));
+                room -= blocks.length;
+            } else if (cursor.from() < log.tail()) {
+                unanswered.add(place);
+            }
+        }
+        return new Fetch.News(slices, unanswered);
+    }
+}

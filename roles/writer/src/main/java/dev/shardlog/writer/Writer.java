@@ -1,0 +1,201 @@
+package dev.shardlog.writer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Batch;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.log.Takeover;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.reader.ConfirmTails;
+import dev.shardlog.reader.Fetch;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds the shards that the metadata gives to this run of this node, and gives them up when it says so. */
+public final class Writer {
+    private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Presence presence;
+    private final WriterTuning tuning;
+    private final ChainReader chains;
+    private final OwnedShards shards = new OwnedShards();
+    private final Steering steering;
+    private final Linker linker;
+    private final Intake intake;
+    private final TailCache cache;
+    private final TailServer tails;
+    private final Trigger flush;
+    private final Trigger steer;
+    private final ShardLog.Owner events = new Events();
+    private final List<ShardLog> staged = new ArrayList<>();
+    private long releasedWrites;
+
+    public Writer(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Presence presence,
+            Function<String, Backend> backends,
+            WriterTuning tuning) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.presence = presence;
+        this.tuning = tuning;
+        this.chains = new ChainReader(backends);
+        this.steering = new Steering(loop, metadata, backends, tuning);
+        this.linker = new Linker(loop, metadata, shards);
+        this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
+        this.cache = new TailCache(tuning.cacheBytes());
+        this.tails = new TailServer(loop, metadata, shards, cache);
+        this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
+        this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
+        network.serveInParts(Append.class, intake::append);
+        network.serve(Fetch.class, tails::fetch);
+        network.serve(ConfirmTails.class, tails::confirm);
+        network.serve(
+                Routes.Lookup.class, lookup -> completedFuture(metadata.state().routes()));
+        metadata.onChange(this::follow);
+        loop.execute(this::follow);
+        loop.every(TICK, this::tick);
+    }
+
+    private void follow() {
+        ClusterState state = metadata.state();
+        boolean joined = hasJoined(state);
+        for (Shard shard : state.shards()) {
+            OwnedShard owned = shards.get(shard.number());
+            if (owned != null && owned.epoch != shard.chain().epoch()) {
+                shards.remove(owned);
+                cache.forget(owned.number);
+                owned.close();
+                owned = null;
+            }
+            if (owned != null) {
+                owned.observe(shard.chain());
+            } else if (joined && shard.owner().equals(presence.name())) {
+                OwnedShard gained = new OwnedShard(shard.number(), shard.chain().epoch());
+                shards.add(gained);
+                takeOver(gained);
+            }
+        }
+        steer.request();
+        tails.mayHaveNews();
+    }
+
+    /** Until then, the epochs under this node's name belong to an earlier run. */
+    private boolean hasJoined(ClusterState state) {
+        Member self = state.members().get(presence.name());
+        return self != null && self.incarnation() == presence.incarnation();
+    }
+
+    private void takeOver(OwnedShard owned) {
+        if (owned.isClosed()) {
+            return;
+        }
+        Chain chain = metadata.state().shard(owned.number).chain();
+        loop.when(new Takeover(chain, chains, tuning.log()).run(), found -> resume(owned, found), failure -> {
+            LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+            owned.waitFor(failure.getMessage());
+            loop.schedule(TICK, () -> takeOver(owned));
+        });
+    }
+
+    private void resume(OwnedShard owned, Takeover.Inheritance found) {
+        if (owned.isClosed()) {
+            return;
+        }
+        Shard shard = metadata.state().shard(owned.number);
+        Optional<Destination> first = steering.destination(shard);
+        if (first.isEmpty()) {
+            owned.waitFor("enough servers of backend '" + shard.target() + "'");
+            loop.schedule(TICK, () -> resume(owned, found));
+            return;
+        }
+        if (!shard.replicas().isEmpty()) {
+            cache.follow(owned.number);
+        }
+        owned.start(new ShardLog(loop, chains, tuning.log(), events, owned.number, owned.epoch, found, first.get()));
+    }
+
+    private void flush() {
+        staged.forEach(ShardLog::flush);
+        staged.clear();
+    }
+
+    private void steer() {
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.writableLog();
+            if (log != null) {
+                log.tidy();
+                steering.steer(log);
+            }
+        }
+    }
+
+    private void tick() {
+        intake.expire();
+        steer.request();
+        List<OwnedShard> stuck = shards.all().stream()
+                .filter(shard -> shard.writableLog() == null)
+                .toList();
+        String waitingFor = "";
+        if (!hasJoined(metadata.state())) {
+            waitingFor = "the metadata store";
+        } else if (!stuck.isEmpty()) {
+            OwnedShard first = stuck.getFirst();
+            waitingFor =
+                    stuck.size() + " unwritable shards; shard " + first.number + " waits for " + first.waitingFor();
+        }
+        Map<String, Long> figures = new TreeMap<>();
+        figures.put("shards", (long) shards.all().size());
+        figures.put("released_writes", releasedWrites);
+        figures.put("unreleased_bytes", intake.heldBytes());
+        figures.put("overloaded_entries", intake.refusals());
+        presence.report(new Condition(waitingFor, figures));
+    }
+
+    private final class Events implements ShardLog.Owner {
+        @Override
+        public void staged(ShardLog log) {
+            staged.add(log);
+            flush.request();
+        }
+
+        @Override
+        public void released(ShardLog log, Batch batch) {
+            releasedWrites += batch.block().span();
+            cache.add(log.shard(), batch);
+            tails.mayHaveNews();
+        }
+
+        @Override
+        public void needsAttention(ShardLog log) {
+            linker.request();
+            steer.request();
+        }
+    }
+}

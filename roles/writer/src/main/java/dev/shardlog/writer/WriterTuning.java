@@ -1,0 +1,24 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.log.LogTuning;
+import java.time.Duration;
+
+/**
+ * The sizes and periods of a writer.
+ *
+ * @param flushGap the least time between two rounds of batches
+ * @param unreleasedBytes the most that may be waiting to become durable
+ * @param cacheBytes how much of what was released is kept for readers
+ * @param segmentBytes the size at which a segment rolls
+ * @param minSegmentAge segments also roll at half the retention, so that cleanup can follow, but no sooner than this
+ */
+public record WriterTuning(
+        LogTuning log,
+        Duration flushGap,
+        long unreleasedBytes,
+        long cacheBytes,
+        long segmentBytes,
+        Duration minSegmentAge) {
+    public static final WriterTuning DEFAULT = new WriterTuning(
+            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, 512 << 20, Duration.ofSeconds(8));
+}
