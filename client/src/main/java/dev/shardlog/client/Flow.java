@@ -1,0 +1,50 @@
+package dev.shardlog.client;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The lanes of one producer. They fail together, so that no later write overtakes one that was given up. */
+final class Flow {
+    final ProducerOptions options;
+    private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final AtomicLong attempts = new AtomicLong();
+    private volatile @Nullable Failure failure;
+
+    Flow(ProducerOptions options) {
+        this.options = options;
+    }
+
+    Lane lane(Loop loop, Router router, int shard) {
+        Lane lane = lanes.get(shard);
+        if (lane == null) {
+            lane = new Lane(loop, router, this, shard);
+            lanes.put(shard, lane);
+        }
+        return lane;
+    }
+
+    void fail(Failure cause) {
+        if (failure == null) {
+            failure = cause;
+            lanes.values().forEach(lane -> lane.abandon(cause));
+        }
+    }
+
+    /** Any thread may call. */
+    @Nullable
+    Failure failure() {
+        return failure;
+    }
+
+    void countAttempts(int writes) {
+        attempts.setRelease(attempts.getPlain() + writes);
+    }
+
+    long attempts() {
+        return attempts.get();
+    }
+}

@@ -1,0 +1,115 @@
+package dev.shardlog.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Appends writes exactly once. Within a shard, they are logged in the order of the calls. Any thread may call, without
+ * waiting for earlier calls to finish.
+ *
+ * <p>Futures complete on the client's own thread, so what follows them must not block. A future fails with a
+ * {@link Failure}:
+ *
+ * <ul>
+ *   <li>{@code INVALID}, {@code TOO_LARGE} or {@code OVERLOADED}: none of the call's writes was sent, and the producer
+ *       goes on.
+ *   <li>Anything else: the producer has failed for good, because it ran out of patience or was closed. Its
+ *       unacknowledged writes may or may not be in the log, but none is there twice, and in each shard they are a prefix
+ *       of what was appended.
+ * </ul>
+ */
+public final class Producer implements AutoCloseable {
+    private static final AckListener NOBODY = (write, ack) -> {};
+
+    private final Loop loop;
+    private final Router router;
+    private final Flow flow;
+    private final AtomicLong bufferedBytes = new AtomicLong();
+
+    public Producer(Loop loop, Router router, ProducerOptions options) {
+        this.loop = loop;
+        this.router = router;
+        this.flow = new Flow(options);
+    }
+
+    /** Completes when every write is durable, with one ack for each, in order. */
+    public CompletableFuture<List<Ack>> append(List<Write> writes) {
+        return append(writes, NOBODY);
+    }
+
+    public CompletableFuture<List<Ack>> append(List<Write> writes, AckListener listener) {
+        Submission submission;
+        try {
+            submission = router.submit(writes, listener);
+            reserve(submission.bytes);
+        } catch (Failure refusal) {
+            return failedFuture(refusal);
+        }
+        // The caller's copy completes after the buffer is freed, and cancelling it cannot free the buffer early.
+        CompletableFuture<List<Ack>> result = new CompletableFuture<>();
+        loop.when(
+                submission.result,
+                acks -> {
+                    bufferedBytes.addAndGet(-submission.bytes);
+                    result.complete(acks);
+                },
+                failure -> {
+                    bufferedBytes.addAndGet(-submission.bytes);
+                    result.completeExceptionally(failure);
+                });
+        loop.execute(() -> enqueue(submission));
+        return result;
+    }
+
+    /** How many times writes have been sent, first attempts included and audits left out. */
+    public long attempts() {
+        return flow.attempts();
+    }
+
+    /** Fails whatever is not acknowledged yet. Wait for the futures first to be sure of them. */
+    @Override
+    public void close() {
+        loop.execute(() -> abandon(Failure.unknown("the producer was closed")));
+    }
+
+    void abandon(Failure cause) {
+        flow.fail(cause);
+    }
+
+    boolean hasFailed() {
+        return flow.failure() != null;
+    }
+
+    private void reserve(long bytes) {
+        Failure failure = flow.failure();
+        if (failure != null) {
+            throw failure;
+        }
+        long buffered = bufferedBytes.addAndGet(bytes);
+        if (buffered > flow.options.bufferBytes() && buffered > bytes) {
+            bufferedBytes.addAndGet(-bytes);
+            throw new Failure(
+                    Failure.Kind.OVERLOADED,
+                    "the producer's buffer of " + flow.options.bufferBytes() + " bytes is full");
+        }
+    }
+
+    private void enqueue(Submission submission) {
+        Failure failure = flow.failure();
+        if (failure != null) {
+            submission.result.completeExceptionally(failure);
+            return;
+        }
+        long nowNs = loop.nowNs();
+        for (Submission.Part part : submission.parts) {
+            flow.lane(loop, router, part.entry.shard()).add(part, nowNs);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package dev.shardlog.client;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Trigger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends every lane's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
+public final class Router {
+    /** Under load, entries gather for this long. A lone one leaves at once. */
+    private static final Duration LINGER = Duration.ofNanos(1_000_000);
+
+    private static final int MESSAGE_BYTES = 1 << 20;
+    private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
+    private static final ProducerOptions NUMBERED = ProducerOptions.DEFAULT
+            .withTimeout(Duration.ofSeconds(2))
+            .withBackoff(Duration.ofMillis(10), Duration.ofMillis(100), true);
+
+    /** One message. Its entries share a writer and a timeout. */
+    private final class Call {
+        final Address writer;
+        final Duration timeout;
+        final List<Lane.Attempt> attempts = new ArrayList<>();
+        final BitSet answered = new BitSet();
+        long sentNs;
+        int bytes;
+
+        Call(Address writer, Duration timeout) {
+            this.writer = writer;
+            this.timeout = timeout;
+        }
+
+        void add(Lane.Attempt attempt) {
+            attempts.add(attempt);
+            bytes += attempt.part().entry.size();
+        }
+
+        void send() {
+            ByteBuffer entries = ByteBuffer.allocate(bytes);
+            attempts.forEach(attempt -> attempt.part().entry.copyTo(entries));
+            sentNs = loop.nowNs();
+            calls.add(this);
+            loop.when(
+                    network.call(writer, new Append(entries.array()), timeout, this::hear),
+                    answers -> {
+                        hear(answers);
+                        finish(LOST);
+                    },
+                    this::finish);
+        }
+
+        void hear(Append.Answers answers) {
+            for (int i = 0; i < answers.count(); i++) {
+                if (!answered.get(answers.entry(i))) {
+                    answered.set(answers.entry(i));
+                    Lane.Attempt attempt = attempts.get(answers.entry(i));
+                    attempt.lane().answered(attempt, answers.verdict(i), answers.position(i), answers.timestamp(i));
+                }
+            }
+        }
+
+        void finish(Failure failure) {
+            calls.remove(this);
+            unanswered().forEach(attempt -> attempt.lane().failed(attempt, failure));
+        }
+
+        List<Lane.Attempt> unanswered() {
+            List<Lane.Attempt> open = new ArrayList<>();
+            for (int i = answered.nextClearBit(0); i < attempts.size(); i = answered.nextClearBit(i + 1)) {
+                open.add(attempts.get(i));
+            }
+            return open;
+        }
+    }
+
+    private record Target(int writer, Duration timeout) {}
+
+    private static final Failure LOST = Failure.unknown("part of an answer was lost");
+
+    private final Loop loop;
+    private final Network network;
+    private final Trigger flush;
+    private final ArrayDeque<Lane> scheduled = new ArrayDeque<>();
+    private final Set<Lane> paused = new LinkedHashSet<>();
+    private final Set<Call> calls = new LinkedHashSet<>();
+    private volatile Routes routes;
+    private long lastPauseNs;
+
+    public Router(Loop loop, Network network, Routes routes) {
+        this.loop = loop;
+        this.network = network;
+        this.routes = routes;
+        this.flush = new Trigger(loop, LINGER, this::flush);
+        this.lastPauseNs = loop.nowNs() - SLOW_ANSWER.toNanos();
+    }
+
+    /** Any thread may call. */
+    public Routes routes() {
+        return routes;
+    }
+
+    /** Takes newer routes, and at once resends what is waiting on shards that have been taken over. */
+    public void update(Routes latest) {
+        Routes before = routes;
+        if (latest.version() <= before.version()) {
+            return;
+        }
+        routes = latest;
+        if (Arrays.equals(before.epochs(), latest.epochs()) || before.shards() == 0) {
+            return;
+        }
+        Set<Lane> waiting = new LinkedHashSet<>(paused);
+        calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.lane())));
+        for (Lane lane : waiting) {
+            if (before.epochs()[lane.shard] != latest.epochs()[lane.shard]) {
+                lane.ownerChanged();
+            }
+        }
+    }
+
+    /**
+     * Appends one request of a producer that numbers its own, and sends one at a time. It fails in a passing way after
+     * {@code patience}, and the caller may then send the same request again, through any node.
+     */
+    public CompletableFuture<List<Ack>> appendNumbered(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience) {
+        Submission submission;
+        try {
+            submission = submit(writes, (write, ack) -> {});
+        } catch (Failure refusal) {
+            return failedFuture(refusal);
+        }
+        Flow flow = new Flow(NUMBERED);
+        loop.execute(() -> {
+            submission.parts.forEach(
+                    part -> flow.lane(loop, this, part.entry.shard()).addNumbered(part, producer, sequence));
+            Loop.Timer timer = loop.schedule(
+                    patience, () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
+            loop.when(submission.result, acks -> timer.cancel(), failure -> timer.cancel());
+        });
+        return submission.result;
+    }
+
+    Submission submit(List<Write> writes, AckListener listener) {
+        int shards = routes.shards();
+        if (shards == 0) {
+            throw Failure.retryable("the cluster's shards are not known yet");
+        }
+        return new Submission(writes, shards, listener);
+    }
+
+    /** Whether anything suggests that the routes may be stale. */
+    boolean isTroubled() {
+        return !paused.isEmpty()
+                || !loop.hasElapsed(lastPauseNs, SLOW_ANSWER)
+                || (!calls.isEmpty() && loop.hasElapsed(calls.iterator().next().sentNs, SLOW_ANSWER));
+    }
+
+    void schedule(Lane lane) {
+        if (!lane.scheduled) {
+            lane.scheduled = true;
+            scheduled.addLast(lane);
+            flush.request();
+        }
+    }
+
+    void paused(Lane lane) {
+        paused.add(lane);
+        lastPauseNs = loop.nowNs();
+    }
+
+    void resumed(Lane lane) {
+        paused.remove(lane);
+        schedule(lane);
+    }
+
+    private void flush() {
+        Map<Target, Call> filling = new LinkedHashMap<>();
+        for (int remaining = scheduled.size(); remaining > 0; remaining--) {
+            Lane lane = scheduled.removeFirst();
+            lane.scheduled = false;
+            Target target = new Target(routes.owners()[lane.shard], lane.flow.options.timeout());
+            for (Lane.Attempt attempt = lane.next(); attempt != null; attempt = lane.next()) {
+                if (target.writer() < 0) {
+                    lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
+                    break;
+                }
+                Call call = filling.computeIfAbsent(
+                        target, unused -> new Call(routes.writers().get(unused.writer()), unused.timeout()));
+                call.add(attempt);
+                if (call.bytes >= MESSAGE_BYTES) {
+                    filling.remove(target);
+                    call.send();
+                }
+            }
+        }
+        filling.values().forEach(Call::send);
+    }
+}

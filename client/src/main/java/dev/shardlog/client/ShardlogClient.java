@@ -1,0 +1,89 @@
+package dev.shardlog.client;
+
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.host.Credentials;
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Network;
+import java.net.URI;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to a cluster, with one thread of its own. Writes go straight to each shard's writer through a
+ * {@link Producer}, and everything else through {@link #http}.
+ *
+ * {@snippet :
+ * try (ShardlogClient client = ShardlogClient.connect(List.of(URI.create("http://127.0.0.1:9200")), token)) {
+ *     Producer producer = client.newProducer(ProducerOptions.DEFAULT);
+ *     producer.append(List.of(Write.upsert("products", "sku-1", "{\"title\": \"Steel kettle\"}"))).join();
+ * }
+ * }
+ */
+public final class ShardlogClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardlogClient.class);
+
+    private final HttpApi http;
+    private final EventLoop loop;
+    private final Router router;
+    private final Queue<Producer> producers = new ConcurrentLinkedQueue<>();
+
+    private ShardlogClient(HttpApi http, Routes routes, String token) {
+        this.http = http;
+        this.loop = new EventLoop("shardlog-client", this::stopped);
+        Network network = new SocketNetwork(loop, Credentials.client(token));
+        this.router = new Router(loop, network, routes);
+        loop.execute(() -> RouteWatcher.start(loop, network, router));
+    }
+
+    /** Blocks until one of the nodes has answered, or throws a {@link Failure} that says why none did. */
+    public static ShardlogClient connect(List<URI> urls, String token) {
+        HttpApi http = new HttpApi(urls, token);
+        try {
+            return new ShardlogClient(http, HttpApi.await(http.routes()), token);
+        } catch (Failure unreachable) {
+            http.close();
+            throw unreachable;
+        }
+    }
+
+    /** Producers are cheap, and those of one client share its messages. */
+    public Producer newProducer(ProducerOptions options) {
+        producers.removeIf(Producer::hasFailed);
+        Producer producer = new Producer(loop, router, options);
+        producers.add(producer);
+        return producer;
+    }
+
+    public HttpApi http() {
+        return http;
+    }
+
+    public int shards() {
+        return router.routes().shards();
+    }
+
+    /** Fails every write that is not acknowledged yet. */
+    @Override
+    public void close() {
+        loop.call(() -> abandonAll(Failure.unknown("the client was closed")));
+        loop.close();
+        http.close();
+    }
+
+    private void stopped(Throwable cause) {
+        LOG.error("the client has stopped", cause);
+        abandonAll(Failure.unknown("the client has stopped: " + cause));
+    }
+
+    private Done abandonAll(Failure cause) {
+        producers.forEach(producer -> producer.abandon(cause));
+        return Done.DONE;
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * The Java client. Start at {@link dev.shardlog.client.ShardlogClient}.
+ *
+ * <p>A {@link dev.shardlog.client.Producer} splits each call into one entry for each shard, and queues it in that
+ * shard's {@code Lane}, which numbers, pipelines and resends. The {@link dev.shardlog.client.Router} gathers all lanes'
+ * entries into one message for each writer.
+ */
+package dev.shardlog.client;
