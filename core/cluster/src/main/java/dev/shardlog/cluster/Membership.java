@@ -1,0 +1,98 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Presence;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this run of a node in the cluster's list of members, and sends its heartbeats. Construct it on its loop. */
+public final class Membership implements Presence {
+    /** The time from one heartbeat's answer to the next heartbeat. */
+    public static final Duration HEARTBEAT = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+    private final Loop loop;
+    private final MetadataClient metadata;
+    private volatile Member self;
+    private volatile Condition condition = Condition.STARTING;
+    private boolean listed;
+    private boolean joining;
+
+    /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
+    public Membership(Loop loop, MetadataClient metadata, Member node) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.self = newRunOf(node);
+        metadata.onChange(this::reconcile);
+        loop.execute(this::reconcile);
+        loop.schedule(HEARTBEAT, this::beat);
+    }
+
+    @Override
+    public String name() {
+        return self.name();
+    }
+
+    @Override
+    public long incarnation() {
+        return self.incarnation();
+    }
+
+    @Override
+    public void renew() {
+        self = newRunOf(self);
+        listed = false;
+        reconcile();
+    }
+
+    @Override
+    public void report(Condition now) {
+        condition = now;
+    }
+
+    private Member newRunOf(Member node) {
+        return node.with(loop.random().nextLong(1, Long.MAX_VALUE), Liveness.UP);
+    }
+
+    private void reconcile() {
+        Member known = metadata.state().members().get(name());
+        boolean mine = known != null && known.incarnation() == incarnation();
+        if (known != null && mine && known.liveness() != Liveness.LOST) {
+            listed = true;
+        } else if (mine || listed) {
+            // An incarnation that was given up on never returns, because others have acted on its end.
+            LOG.warn("{} was {}, and joins as a new run", name(), mine ? "declared lost" : "replaced by a namesake");
+            renew();
+        } else if (!joining) {
+            joining = true;
+            loop.when(metadata.sync().thenCompose(this::join), state -> joinEnded(), failure -> joinEnded());
+        }
+    }
+
+    private CompletableFuture<ClusterState> join(ClusterState synced) {
+        Member known = synced.members().get(name());
+        return metadata.commit(new Command.Join(self, known == null ? 0 : known.incarnation()));
+    }
+
+    private void joinEnded() {
+        loop.schedule(HEARTBEAT, () -> {
+            joining = false;
+            reconcile();
+        });
+    }
+
+    private void beat() {
+        Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
+        if (listed) {
+            loop.when(
+                    metadata.heartbeat(name(), incarnation(), condition), state -> again.run(), failure -> again.run());
+        } else {
+            again.run();
+        }
+    }
+}

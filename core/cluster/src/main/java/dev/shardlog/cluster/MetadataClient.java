@@ -1,0 +1,259 @@
+package dev.shardlog.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
+import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
+import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
+import dev.shardlog.cluster.MetadataProtocol.Delta;
+import dev.shardlog.cluster.MetadataProtocol.FetchState;
+import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.MetadataProtocol.SyncState;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a copy of the {@link ClusterState} by applying the commands that the members ship, whether on the feed or with
+ * the answer to a commit, a sync or a heartbeat. Construct it on its loop; it starts to follow at once.
+ */
+public final class MetadataClient implements Metadata {
+    private static final Duration PATIENCE = Duration.ofMillis(100);
+    private static final Duration REACHABLE_FOR = Duration.ofMillis(1500);
+    private static final Duration DIRECT_TIMEOUT = Duration.ofMillis(500);
+    private static final Duration SHORTEST_FETCH = Duration.ofMillis(500);
+    private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
+    private static final int MAX_SYNC_ROUNDS = 4;
+    private static final int MAX_COMMITS = 4096;
+
+    private final Loop loop;
+    private final Network network;
+    private final List<Address> members;
+    private final MemberSeeker leader;
+    private final MemberSeeker feed;
+    private final Trigger syncRound;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private volatile ClusterState state = ClusterState.UNCREATED;
+    private volatile boolean reachable;
+    private long answeredNs;
+    private int commits;
+    private int syncRounds;
+    private @Nullable CompletableFuture<ClusterState> nextSync;
+    private @Nullable CompletableFuture<ClusterState> fetching;
+    private Duration fetchTimeout = SHORTEST_FETCH;
+
+    public MetadataClient(Loop loop, Network network, List<Address> members) {
+        if (members.isEmpty()) {
+            throw Failure.invalid("no metadata members are listed");
+        }
+        this.loop = loop;
+        this.network = network;
+        this.members = List.copyOf(members);
+        this.leader = new MemberSeeker(loop, network, this.members, PATIENCE);
+        this.feed = new MemberSeeker(loop, network, this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
+        this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
+        loop.execute(this::follow);
+        loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
+    }
+
+    @Override
+    public ClusterState state() {
+        return state;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** After a refusal too, {@link #state} is at least the state that refused the command. */
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command) {
+        if (commits >= MAX_COMMITS) {
+            return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many metadata commits are waiting"));
+        }
+        commits++;
+        return leader.call(new CommitCommand(command, state.version()))
+                .whenComplete((outcome, error) -> commits--)
+                .thenCompose(outcome -> {
+                    Refusal refusal = outcome.refusal();
+                    return loop.within(MemberSeeker.LIMIT, "fetching the metadata", absorb(outcome.delta(), leader))
+                            .thenCompose(now -> refusal == null
+                                    ? completedFuture(now)
+                                    : failedFuture(new Failure(refusal.kind(), refusal.message())));
+                });
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        CompletableFuture<ClusterState> round = nextSync;
+        if (round == null) {
+            round = new CompletableFuture<>();
+            nextSync = round;
+            syncRound.request();
+        }
+        return loop.within(MemberSeeker.LIMIT, "reading the metadata", round);
+    }
+
+    @Override
+    public boolean reachable() {
+        return reachable;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Condition>> conditions() {
+        return leader.call(new ListConditions());
+    }
+
+    /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
+    public CompletableFuture<Map<Address, String>> waitingFor() {
+        return askAll(new AskWaitingFor(), reason -> reason, "it does not answer")
+                .thenApply(reasons -> {
+                    reasons.values().removeIf(String::isEmpty);
+                    return reasons;
+                });
+    }
+
+    /**
+     * Lets the members that now wait for {@code member} go on without it, and returns the ones that were told. If a
+     * second disk is old or empty as well, acknowledged commands can be lost, so only an operator may ask for this.
+     */
+    public CompletableFuture<List<Address>> declareLost(Address member) {
+        if (!members.contains(member)) {
+            return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members));
+        }
+        return askAll(new DeclareMemberLost(member), done -> true, false)
+                .thenApply(told -> members.stream()
+                        .filter(address -> told.getOrDefault(address, false))
+                        .toList());
+    }
+
+    CompletableFuture<ClusterState> heartbeat(String name, long incarnation, Condition condition) {
+        return leader.call(new NodeHeartbeat(name, incarnation, condition, state.version()))
+                .thenCompose(delta -> {
+                    // A long fetch must not hold up the next heartbeat.
+                    loop.detach(absorb(delta, leader));
+                    return completedFuture(state);
+                });
+    }
+
+    private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
+        List<CompletableFuture<T>> answers = members.stream()
+                .map(member -> network.call(member, request, DIRECT_TIMEOUT)
+                        .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
+                .toList();
+        return Futures.all(answers).thenApply(all -> {
+            Map<Address, T> byMember = new LinkedHashMap<>();
+            for (int member = 0; member < all.size(); member++) {
+                byMember.put(members.get(member), all.get(member));
+            }
+            return byMember;
+        });
+    }
+
+    /** Takes only the calls made so far: a later one might have to see a commit that this round misses. */
+    private void startSyncRound() {
+        CompletableFuture<ClusterState> round = nextSync;
+        if (round == null || syncRounds == MAX_SYNC_ROUNDS) {
+            return;
+        }
+        nextSync = null;
+        syncRounds++;
+        loop.when(
+                leader.call(new SyncState(state.version()))
+                        .whenComplete((delta, error) -> {
+                            syncRounds--;
+                            syncRound.request();
+                        })
+                        .thenCompose(delta -> absorb(delta, leader)),
+                round::complete,
+                round::completeExceptionally);
+    }
+
+    private void follow() {
+        loop.when(
+                feed.call(new FollowCommands(state.version())).thenCompose(delta -> absorb(delta, feed)),
+                now -> follow(),
+                failure -> loop.schedule(PATIENCE, this::follow));
+    }
+
+    /** Completes once {@link #state} has reached the delta's version. */
+    private CompletableFuture<ClusterState> absorb(Delta delta, MemberSeeker source) {
+        reachable = true;
+        answeredNs = loop.nowNs();
+        long lacking = delta.version() - state.version();
+        if (lacking <= 0) {
+            return completedFuture(state);
+        }
+        List<Command> commands = delta.commands();
+        if (lacking > commands.size()) {
+            return fetch(source.favourite(), delta.version()).thenCompose(fetched -> absorb(delta, source));
+        }
+        ClusterState next = state;
+        try {
+            for (Command command : commands.subList(commands.size() - (int) lacking, commands.size())) {
+                next = next.apply(command);
+            }
+        } catch (Failure refusal) {
+            loop.fail(new IllegalStateException("this copy of the metadata refuses a committed command", refusal));
+            throw refusal;
+        }
+        advance(next);
+        return completedFuture(state);
+    }
+
+    /** The whole state can be tens of megabytes, so one fetch runs at a time, and gets longer after each timeout. */
+    private CompletableFuture<ClusterState> fetch(Address member, long atLeast) {
+        if (fetching != null) {
+            return fetching;
+        }
+        CompletableFuture<ClusterState> fetched = new CompletableFuture<>();
+        fetching = fetched;
+        long startNs = loop.nowNs();
+        loop.when(
+                network.call(member, new FetchState(atLeast), fetchTimeout),
+                whole -> {
+                    fetching = null;
+                    fetchTimeout = SHORTEST_FETCH.plusNanos(2 * (loop.nowNs() - startNs));
+                    advance(whole);
+                    fetched.complete(whole);
+                },
+                failure -> {
+                    fetching = null;
+                    if (loop.hasElapsed(startNs, fetchTimeout) && fetchTimeout.compareTo(LONGEST_FETCH) < 0) {
+                        fetchTimeout = fetchTimeout.multipliedBy(2);
+                    }
+                    fetched.completeExceptionally(failure);
+                });
+        return fetched;
+    }
+
+    private void advance(ClusterState next) {
+        if (next.version() <= state.version()) {
+            return;
+        }
+        state = next;
+        try {
+            List.copyOf(listeners).forEach(Runnable::run);
+        } catch (RuntimeException unexpected) {
+            loop.fail(unexpected);
+        }
+    }
+}
