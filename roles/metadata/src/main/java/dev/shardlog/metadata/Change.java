@@ -1,0 +1,23 @@
+package dev.shardlog.metadata;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shardlog.metadata.Image.Entry;
+import dev.shardlog.metadata.Image.Snapshot;
+import java.util.List;
+
+/** One step from an {@link Image} to the next. Changes are stored, so their names and fields are a file format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Change {
+    record Term(int term) implements Change {}
+
+    record Append(List<Entry> entries) implements Change {}
+
+    /** Drops the entries from this index on. */
+    record Truncate(long from) implements Change {}
+
+    /** Applies the entries up to this index to the snapshot, so that a snapshot costs the disk a few bytes. */
+    record Fold(long through) implements Change {}
+
+    /** Replaces the snapshot and drops every entry. */
+    record Install(Snapshot snapshot) implements Change {}
+}

@@ -1,0 +1,147 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's judgement of which nodes run. A wrong verdict is safe but moves shards, which adds load and so more
+ * silence. It is therefore slower whenever the silence has a likelier cause than death.
+ */
+final class FailureDetector {
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final long SILENCE_NS = Duration.ofMillis(700).toNanos();
+    private static final long PATIENT_SILENCE_NS = Duration.ofMillis(2500).toNanos();
+
+    /** How long nodes get to find a new leader, before their silence starts to count. */
+    private static final long NEW_LEADER_NS = Duration.ofMillis(300).toNanos();
+
+    /** How long a node that has just joined, or just come back, gets the longer limit. */
+    private static final long SETTLING_NS = Duration.ofSeconds(5).toNanos();
+
+    /** What is known of one run of a node. */
+    private static final class Watch {
+        final long incarnation;
+        long upSinceNs;
+        long silentSinceNs;
+
+        @Nullable
+        Condition heard;
+
+        boolean judging;
+
+        Watch(long incarnation, long nowNs) {
+            this.incarnation = incarnation;
+            this.upSinceNs = nowNs;
+            this.silentSinceNs = nowNs;
+        }
+    }
+
+    private final Loop loop;
+    private final AwakeClock clock;
+    private final Consensus consensus;
+    private final Feed feed;
+    private final Map<String, Watch> watches = new HashMap<>();
+    private int ledTerm;
+
+    FailureDetector(Loop loop, AwakeClock clock, Consensus consensus, Feed feed) {
+        this.loop = loop;
+        this.clock = clock;
+        this.consensus = consensus;
+        this.feed = feed;
+        loop.every(TICK, this::check);
+    }
+
+    void heard(NodeHeartbeat beat) {
+        noticeNewTerm();
+        Member member = feed.state().members().get(beat.name());
+        if (member != null && member.incarnation() == beat.incarnation()) {
+            Watch watch = watch(member);
+            watch.silentSinceNs = clock.nowNs();
+            watch.heard = beat.condition();
+            if (member.liveness() == Liveness.DOWN) {
+                judge(member, Liveness.UP);
+            }
+        }
+    }
+
+    /** What the nodes that are up have said to this leader. */
+    Map<String, Condition> conditions() {
+        noticeNewTerm();
+        Map<String, Condition> conditions = new TreeMap<>();
+        for (Member member : feed.state().members().values()) {
+            Condition heard = watch(member).heard;
+            if (member.up() && heard != null) {
+                conditions.put(member.name(), heard);
+            }
+        }
+        return conditions;
+    }
+
+    /** Followers watch too, so that they know who has only just joined when they come to lead. */
+    private void check() {
+        noticeNewTerm();
+        long nowNs = clock.nowNs();
+        List<Member> up = new ArrayList<>();
+        int quiet = 0;
+        for (Member member : feed.state().members().values()) {
+            Watch watch = watch(member);
+            if (member.up()) {
+                up.add(member);
+                quiet += nowNs - watch.silentSinceNs > SILENCE_NS / 2 ? 1 : 0;
+            } else {
+                watch.upSinceNs = nowNs;
+            }
+        }
+        if (!consensus.leads()) {
+            return;
+        }
+        boolean widespread = quiet > Math.max(2, up.size() / 3);
+        for (Member member : up) {
+            Watch watch = watch(member);
+            boolean patient = widespread || nowNs - watch.upSinceNs < SETTLING_NS;
+            if (nowNs - watch.silentSinceNs > (patient ? PATIENT_SILENCE_NS : SILENCE_NS)) {
+                judge(member, Liveness.DOWN);
+            }
+        }
+    }
+
+    private void noticeNewTerm() {
+        if (consensus.leads() && consensus.term() != ledTerm) {
+            ledTerm = consensus.term();
+            for (Watch watch : watches.values()) {
+                watch.silentSinceNs = clock.nowNs() + NEW_LEADER_NS;
+                watch.heard = null;
+            }
+        }
+    }
+
+    private Watch watch(Member member) {
+        Watch watch = watches.get(member.name());
+        if (watch == null || watch.incarnation != member.incarnation()) {
+            watch = new Watch(member.incarnation(), clock.nowNs());
+            watches.put(member.name(), watch);
+        }
+        return watch;
+    }
+
+    private void judge(Member member, Liveness verdict) {
+        Watch watch = watch(member);
+        if (!watch.judging) {
+            watch.judging = true;
+            loop.detach(consensus
+                    .commit(new Command.Judge(member.name(), member.incarnation(), verdict))
+                    .whenComplete((applied, error) -> watch.judging = false));
+        }
+    }
+}

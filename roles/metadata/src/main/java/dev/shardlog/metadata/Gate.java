@@ -1,0 +1,226 @@
+package dev.shardlog.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a starting member out of Raft until it holds all that its earlier runs can have promised, since its disk may be
+ * old or empty and it cannot tell. There are two ways through.
+ *
+ * <ol>
+ *   <li><b>From a leader</b>, which commits a barrier and then hands over its image. This member acknowledges nothing,
+ *       so a majority of the others was still in the leader's term after this run began. No later leader exists, and a
+ *       candidate that an earlier run voted for lacks the barrier and cannot win. The leader's log holds all that it
+ *       remembers this member acknowledging.
+ *   <li><b>From everyone.</b> Whatever an earlier run acknowledged or voted for, some other member sent it, and that
+ *       member's answer shows a log and a term at least as high. This member takes the best log and the highest term.
+ * </ol>
+ *
+ * Either way it has no vote left in the term that it takes. An answer stays good for the whole run, because all that
+ * matters is that it was given after the run began.
+ */
+final class Gate {
+    private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+    private static final Duration ROUND = Duration.ofMillis(100);
+    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
+    private static final Duration QUIET_FOR = Duration.ofSeconds(10);
+
+    /** Asks a member, gated or running, how far it has come. */
+    record SurveyMember(List<Address> members) implements Request<Standing> {}
+
+    /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
+    record HandOver(boolean barrier) implements Request<Image> {}
+
+    /**
+     * How far a member has come.
+     *
+     * @param forgetful whether it knows that it lacks something: its disk is empty or damaged
+     */
+    record Standing(int term, Image.Tip tip, boolean forgetful, boolean leads) {}
+
+    private final Loop loop;
+    private final Network network;
+    private final Address self;
+    private final List<Address> members;
+    private final Image stored;
+    private final Map<Address, Standing> standings = new HashMap<>();
+    private final Map<Address, String> objections = new HashMap<>();
+    private final Set<Address> asked = new HashSet<>();
+    private final Set<Address> lost = new HashSet<>();
+    private final CompletableFuture<Image> passed = new CompletableFuture<>();
+    private Duration handOverTimeout = SURVEY_TIMEOUT;
+    private boolean copying;
+    private boolean barrierFailed;
+
+    Gate(Loop loop, Network network, Address self, List<Address> members, StoreFormat.Contents disk) {
+        this.loop = loop;
+        this.network = network;
+        this.self = self;
+        this.members = members;
+        this.stored = disk.image();
+        boolean forgetful = disk.damaged() || stored.tip().index() == 0;
+        standings.put(self, new Standing(stored.term(), stored.tip(), forgetful, false));
+        loop.execute(this::survey);
+        loop.schedule(QUIET_FOR, () -> {
+            if (!passed.isDone()) {
+                LOG.warn("The metadata member {} waits for {}", self, waitingFor());
+            }
+        });
+    }
+
+    /** The image to store and to start from. */
+    CompletableFuture<Image> passed() {
+        return passed;
+    }
+
+    Image stored() {
+        return stored;
+    }
+
+    Standing standing() {
+        return requireNonNull(standings.get(self));
+    }
+
+    void declareLost(Address member) {
+        if (lost.add(member)) {
+            LOG.warn("The metadata member {} goes on without what {} held, as an operator ordered", self, member);
+        }
+    }
+
+    String waitingFor() {
+        String obstacle = obstacle();
+        return obstacle != null ? obstacle : "a copy of the metadata log";
+    }
+
+    private void survey() {
+        if (passed.isDone()) {
+            return;
+        }
+        for (Address member : members) {
+            if (!member.equals(self) && asked.add(member)) {
+                loop.when(
+                        network.call(member, new SurveyMember(members), SURVEY_TIMEOUT),
+                        standing -> {
+                            asked.remove(member);
+                            standings.put(member, standing);
+                            tryToPass();
+                        },
+                        failure -> {
+                            asked.remove(member);
+                            objections.put(member, failure.isPassing() ? "" : " (" + failure.getMessage() + ")");
+                        });
+            }
+        }
+        tryToPass();
+        loop.schedule(ROUND, this::survey);
+    }
+
+    private void tryToPass() {
+        if (passed.isDone() || copying) {
+            return;
+        }
+        Optional<Address> leader = answered()
+                .filter(member -> standingOf(member).leads())
+                .max(Comparator.comparingInt(member -> standingOf(member).term()));
+        boolean allAnswered = obstacle() == null;
+        if (leader.isPresent() && !(allAnswered && barrierFailed)) {
+            copy(leader.get(), true);
+        } else if (allAnswered && isBest(stored)) {
+            pass(stored);
+        } else if (allAnswered) {
+            copy(
+                    answered()
+                            .filter(member -> !lost.contains(member))
+                            .max(Comparator.comparing(
+                                    member -> standingOf(member).tip()))
+                            .orElseThrow(),
+                    false);
+        }
+    }
+
+    private void copy(Address from, boolean barrier) {
+        copying = true;
+        long startNs = loop.nowNs();
+        loop.when(
+                network.call(from, new HandOver(barrier), handOverTimeout),
+                image -> {
+                    copying = false;
+                    if (barrier || (obstacle() == null && isBest(image))) {
+                        pass(image);
+                    }
+                },
+                failure -> {
+                    barrierFailed = barrier;
+                    if (loop.hasElapsed(startNs, handOverTimeout) && handOverTimeout.compareTo(LONGEST_HANDOVER) < 0) {
+                        handOverTimeout = handOverTimeout.multipliedBy(2); // The image may be large.
+                    }
+                    copying = false;
+                });
+    }
+
+    private void pass(Image image) {
+        passed.complete(image.withTermAtLeast(highestTerm()));
+    }
+
+    /** Why the answers so far are not enough to pass without a leader, or null if they are. */
+    private @Nullable String obstacle() {
+        List<Address> counted =
+                members.stream().filter(member -> !lost.contains(member)).toList();
+        List<String> silent = counted.stream()
+                .filter(member -> !standings.containsKey(member))
+                .map(member -> member + objections.getOrDefault(member, ""))
+                .toList();
+        if (!silent.isEmpty()) {
+            return "an answer from " + String.join(" and ", silent) + ", or an operator's word that it is lost";
+        }
+        List<Address> forgetful = counted.stream()
+                .filter(member -> standingOf(member).forgetful())
+                .toList();
+        if (stored.tip().index() == 0
+                && counted.stream().allMatch(member -> standingOf(member).tip().index() == 0)) {
+            return "a member that holds the cluster: every disk is empty or unreadable";
+        }
+        // In term 1 no leader has been elected, so there is nothing to forget: it is a new cluster.
+        if (forgetful.size() > members.size() / 2 && (highestTerm() > 1 || counted.equals(forgetful))) {
+            return "the disks of " + forgetful + ", which are empty or damaged and may have held the only copies of"
+                    + " some commands, or an operator's word that one is lost";
+        }
+        return null;
+    }
+
+    private boolean isBest(Image image) {
+        return answered()
+                .filter(member -> member.equals(self) || !lost.contains(member))
+                .allMatch(member -> standingOf(member).tip().compareTo(image.tip()) <= 0);
+    }
+
+    private int highestTerm() {
+        return answered().mapToInt(member -> standingOf(member).term()).max().orElseThrow();
+    }
+
+    private Stream<Address> answered() {
+        return members.stream().filter(standings::containsKey);
+    }
+
+    private Standing standingOf(Address member) {
+        return requireNonNull(standings.get(member));
+    }
+}
