@@ -25,6 +25,10 @@
       <artifactId>shardlog-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-testkit</artifactId>
       <scope>test</scope>

@@ -3,10 +3,11 @@ package dev.shardlog.protocol;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** Reads lists of shards such as {@code 0-7,12}. */
+/** Reads and writes lists of shards such as {@code 0-7,12}. */
 public final class ShardSet {
     private ShardSet() {}
 
@@ -26,5 +27,18 @@ public final class ShardSet {
             IntStream.rangeClosed(first, last).forEach(chosen::add);
         }
         return List.copyOf(chosen);
+    }
+
+    /** The short form of shards that are in order. */
+    public static String format(List<Integer> shards) {
+        StringJoiner text = new StringJoiner(",");
+        int from = 0;
+        for (int next = 1; next <= shards.size(); next++) {
+            if (next == shards.size() || shards.get(next) != shards.get(next - 1) + 1) {
+                text.add(shards.get(from) + (next - from > 1 ? "-" + shards.get(next - 1) : ""));
+                from = next;
+            }
+        }
+        return text.toString();
     }
 }

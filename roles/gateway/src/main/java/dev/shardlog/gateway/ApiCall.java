@@ -1,0 +1,74 @@
+package dev.shardlog.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A request that has found its route. Each accessor refuses a value that is not of its type. */
+record ApiCall(Map<String, String> variables, Map<String, String> query, String accept, byte[] body) {
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
+
+    /** The part of the path that the route calls {@code {name}}. */
+    String variable(String name) {
+        return requireNonNull(variables.get("{" + name + "}"));
+    }
+
+    String index() {
+        WriteRules.checkIndex(variable("index"));
+        return variable("index");
+    }
+
+    int shard() {
+        return shardNumber(variable("shard"));
+    }
+
+    static int shardNumber(String text) {
+        if (!text.matches("0|[1-9][0-9]{0,8}")) {
+            throw Failure.invalid("'" + text + "' is not a shard's number");
+        }
+        return Integer.parseInt(text);
+    }
+
+    long number(String name, long least, long absent) {
+        String text = query.get(name);
+        if (text == null) {
+            return absent;
+        }
+        if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < least) {
+            throw Failure.invalid("'" + name + "' must be a whole number from " + least + " up, not '" + text + "'");
+        }
+        return Long.parseLong(text);
+    }
+
+    boolean flag(String name, boolean absent) {
+        return switch (query.getOrDefault(name, String.valueOf(absent))) {
+            case "", "true" -> true;
+            case "false" -> false;
+            default -> throw Failure.invalid("'" + name + "' must be true or false");
+        };
+    }
+
+    /** Zero if it is absent. */
+    Duration duration(String name, Duration most) {
+        String text = query.getOrDefault(name, "0");
+        Matcher parts = DURATION.matcher(text.equals("0") ? "0s" : text);
+        if (!parts.matches()) {
+            throw Failure.invalid("'" + name + "' must be a time such as 500ms or 1s, not '" + text + "'");
+        }
+        int unitMs = switch (parts.group(2)) {
+            case "ms" -> 1;
+            case "s" -> 1000;
+            default -> 60_000;
+        };
+        Duration duration = Duration.ofMillis(Math.round(Double.parseDouble(parts.group(1)) * unitMs));
+        if (duration.compareTo(most) > 0) {
+            throw Failure.invalid("'" + name + "' is " + text + "; the limit is " + most.toSeconds() + "s");
+        }
+        return duration;
+    }
+}

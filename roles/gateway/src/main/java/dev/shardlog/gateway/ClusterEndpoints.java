@@ -1,0 +1,91 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's health and its nodes. */
+final class ClusterEndpoints {
+    record About(String name, String clusterName, String clusterUuid, String tagline) {}
+
+    private final String node;
+    private final Metadata metadata;
+    private final ClusterAccess cluster;
+    private final Surveyor surveyor;
+    private final Offload offload;
+
+    ClusterEndpoints(String node, Metadata metadata, ClusterAccess cluster, Surveyor surveyor, Offload offload) {
+        this.cluster = cluster;
+        this.node = node;
+        this.metadata = metadata;
+        this.surveyor = surveyor;
+        this.offload = offload;
+    }
+
+    /** It asks nobody, so clients use it to tell a hung node from a slow request. */
+    CompletableFuture<Reply> about(ApiCall call) {
+        String id = metadata.state().settings().id();
+        return completedFuture(Replies.ok(new About(node, "shardlog", id, "The search database whose log moves")));
+    }
+
+    CompletableFuture<Reply> health(ApiCall call) {
+        return surveyor.survey()
+                .thenCompose(survey ->
+                        offload.run(() -> Replies.ok(Diagnosis.of(survey).health())));
+    }
+
+    CompletableFuture<Reply> status(ApiCall call) {
+        return surveyor.survey().thenCompose(survey -> offload.run(() -> Replies.ok(Diagnosis.of(survey))));
+    }
+
+    /**
+     * Metadata members that wait for another have no leader, so they are told directly. A node that has never heard
+     * from them knows no names, so their addresses do as well.
+     */
+    CompletableFuture<Reply> declareLost(ApiCall call) {
+        String name = call.variable("node");
+        Member member = metadata.state().members().get(name);
+        if (member == null ? !name.contains(":") : member.role() != Role.METADATA) {
+            return recordLost(name);
+        }
+        return cluster.stopWaitingFor(member == null ? Address.parse(name) : member.address())
+                .thenCompose(told -> {
+                    if (!told.isEmpty()) {
+                        return completedFuture(Replies.acknowledged());
+                    }
+                    if (member == null) {
+                        throw Failure.conflict("no metadata member is waiting for " + name);
+                    }
+                    return recordLost(name);
+                });
+    }
+
+    /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
+    private CompletableFuture<Reply> recordLost(String name) {
+        return surveyor.synced().thenCompose(state -> {
+            Member member = state.members().get(name);
+            if (member == null) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no node '" + name + "' has joined the cluster");
+            }
+            if (member.up()) {
+                throw Failure.conflict(name + " is up; only a node that is down can be declared lost");
+            }
+            return metadata.commit(new Command.Judge(name, member.incarnation(), Liveness.LOST))
+                    .thenApply(judged -> {
+                        Member now = judged.members().get(name);
+                        if (now != null && now.liveness() != Liveness.LOST) {
+                            throw Failure.conflict(name + " has started again meanwhile");
+                        }
+                        return Replies.acknowledged();
+                    });
+        });
+    }
+}

@@ -1,0 +1,161 @@
+package dev.shardlog.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ConsumerList;
+import dev.shardlog.client.api.ConsumerList.ConsumerView;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Subscription;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Registers the readers that cleanup waits for. Indexers are listed too, but only they move their own positions. */
+final class ConsumerEndpoints {
+    static final int MAX_CONSUMERS = 256;
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+    private final Metadata metadata;
+    private final Surveyor surveyor;
+    private final Offload offload;
+
+    ConsumerEndpoints(Metadata metadata, Surveyor surveyor, Offload offload) {
+        this.metadata = metadata;
+        this.surveyor = surveyor;
+        this.offload = offload;
+    }
+
+    CompletableFuture<Reply> list(ApiCall call) {
+        return surveyor.synced()
+                .thenCompose(state -> surveyor.tails(state, Surveyor.allShards(state))
+                        .thenCompose(tails -> offload.run(() -> Replies.ok(new ConsumerList(views(state, tails))))));
+    }
+
+    CompletableFuture<Reply> register(ApiCall call) {
+        String name = call.variable("name");
+        if (!NAME.matcher(name).matches()) {
+            throw Failure.invalid("invalid consumer name '" + name + "': it must have up to 128 letters, digits, dots,"
+                    + " dashes and underscores, and start with a letter or a digit");
+        }
+        return surveyor.synced()
+                .thenCompose(state -> {
+                    checkIsNoIndexer(state, name);
+                    if (state.consumers().containsKey(name)) {
+                        return completedFuture(state);
+                    }
+                    if (state.consumers().values().stream()
+                                    .filter(other -> !other.indexer())
+                                    .count()
+                            >= MAX_CONSUMERS) {
+                        throw Failure.invalid("there are " + MAX_CONSUMERS + " consumers, which is the limit");
+                    }
+                    return metadata.commit(new Command.Subscribe(name));
+                })
+                .thenApply(state -> Replies.ok(view(state, name, changeable(state, name), Map.of())));
+    }
+
+    CompletableFuture<Reply> remove(ApiCall call) {
+        String name = call.variable("name");
+        return surveyor.synced()
+                .thenCompose(state -> metadata.commit(
+                        new Command.Unsubscribe(name, changeable(state, name).generation())))
+                .thenApply(state -> Replies.acknowledged());
+    }
+
+    /** A position never moves back, so a mistaken one beyond the tail would give up writes that nobody has read. */
+    CompletableFuture<Reply> commit(ApiCall call) {
+        String name = call.variable("name");
+        JsonBody listed = JsonBody.parse(call.body(), "positions").object("positions");
+        NavigableMap<Integer, Long> positions = new TreeMap<>();
+        listed.fields().forEach(shard -> positions.put(ApiCall.shardNumber(shard), listed.number(shard)));
+        return surveyor.synced().thenCompose(state -> {
+            Subscription consumer = changeable(state, name);
+            if (!positions.isEmpty() && positions.lastKey() >= state.shards().size()) {
+                throw Failure.invalid("no shard " + positions.lastKey() + "; the shards are 0-"
+                        + (state.shards().size() - 1));
+            }
+            positions
+                    .entrySet()
+                    .removeIf(entry -> entry.getValue() <= consumer.positions().getOrDefault(entry.getKey(), 0L));
+            if (positions.isEmpty()) {
+                return completedFuture(Replies.acknowledged());
+            }
+            List<Integer> inDoubt = positions.entrySet().stream()
+                    .filter(entry -> entry.getValue() > leastTail(state.shard(entry.getKey())))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            return surveyor.tails(state, inDoubt)
+                    .thenCompose(tails -> {
+                        inDoubt.forEach(shard -> checkWithinTail(shard, requireNonNull(positions.get(shard)), tails));
+                        return metadata.commit(new Command.Pass(name, consumer.generation(), positions));
+                    })
+                    .thenApply(passed -> Replies.acknowledged());
+        });
+    }
+
+    private static void checkWithinTail(int shard, long position, Map<Integer, Long> tails) {
+        Long tail = tails.get(shard);
+        if (tail == null) {
+            throw Failure.retryable("shard " + shard + " has no reachable writer to confirm position " + position);
+        }
+        if (position > tail) {
+            throw Failure.invalid("position " + position + " is beyond the tail of shard " + shard + ", " + tail);
+        }
+    }
+
+    private static Subscription changeable(ClusterState state, String name) {
+        checkIsNoIndexer(state, name);
+        Subscription consumer = state.consumers().get(name);
+        if (consumer == null) {
+            throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+        }
+        return consumer;
+    }
+
+    private static void checkIsNoIndexer(ClusterState state, String name) {
+        Subscription consumer = state.consumers().get(name);
+        if (state.settings().expected().get(name) == Role.INDEXER || (consumer != null && consumer.indexer())) {
+            throw Failure.invalid("'" + name + "' is an indexer, which keeps its own positions");
+        }
+    }
+
+    /** What the chain alone proves of the tail. */
+    private static long leastTail(Shard shard) {
+        Segment open = shard.chain().open();
+        return open == null ? 0 : open.start();
+    }
+
+    static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails) {
+        return state.consumers().entrySet().stream()
+                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails))
+                .toList();
+    }
+
+    private static ConsumerView view(ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails) {
+        long lag = 0;
+        long heldBytes = 0;
+        for (Map.Entry<Integer, Long> position : consumer.positions().entrySet()) {
+            Shard shard = state.shard(position.getKey());
+            lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
+            for (Segment segment : shard.chain().segments()) {
+                Segment.End end = segment.end();
+                if (end != null && segment.positionAfter(end.length()) > position.getValue()) {
+                    heldBytes += end.bytes();
+                }
+            }
+        }
+        return new ConsumerView(name, consumer.indexer(), lag, heldBytes, consumer.positions());
+    }
+}

@@ -1,0 +1,198 @@
+package dev.shardlog.gateway;
+
+import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.client.api.Status.NodeView;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Condition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Judges a {@link Survey}. Whatever is not known counts against green. */
+final class Diagnosis {
+    private static final String UP = "up";
+    private static final String ABSENT = "absent";
+
+    private final Survey survey;
+    private final ClusterState state;
+
+    private Diagnosis(Survey survey) {
+        this.survey = survey;
+        this.state = survey.state();
+    }
+
+    static Status of(Survey survey) {
+        return new Diagnosis(survey).status();
+    }
+
+    private Status status() {
+        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard));
+        List<Integer> unsearchable = shardsWhere(shard -> !answersQueries(shard));
+        List<NodeView> nodes = nodes();
+        Map<String, Integer> backends = new TreeMap<>();
+        state.backends().keySet().forEach(backend -> backends.put(backend, 0));
+        state.shards().forEach(shard -> backends.merge(ShardEndpoints.backendOf(shard), 1, Integer::sum));
+        return new Status(
+                state.settings().id(),
+                health(unwritable, unsearchable, nodes),
+                survey.confirmed(),
+                state.order().version(),
+                state.shards().size(),
+                backends,
+                shardsWhere(Diagnosis::isMoving),
+                unwritable,
+                unsearchable,
+                nodes,
+                ConsumerEndpoints.views(state, survey.tails()));
+    }
+
+    /** A shard that only rolls its segment, or changes its owner, is not moving. */
+    private static boolean isMoving(Shard shard) {
+        Segment open = shard.chain().open();
+        return !ShardEndpoints.backendOf(shard).equals(shard.desired())
+                || !shard.target().equals(shard.desired())
+                || (open != null && !open.backend().equals(shard.desired()));
+    }
+
+    private Health health(List<Integer> unwritable, List<Integer> unsearchable, List<NodeView> nodes) {
+        List<String> reasons = new ArrayList<>();
+        if (state.version() == 0) {
+            reasons.add("this node has not heard from the metadata store yet");
+            reasons.addAll(metadataWaits());
+            return new Health(Health.Color.RED, reasons);
+        }
+        if (!unwritable.isEmpty()) {
+            reasons.add("no writes are taken by " + describe(unwritable));
+        }
+        if (!unsearchable.isEmpty()) {
+            reasons.add("no replica answers queries for " + describe(unsearchable));
+        }
+        boolean red = !reasons.isEmpty();
+        if (!survey.confirmed() || survey.conditions() == null) {
+            reasons.add("the metadata store does not answer, so this is the last that this node knew");
+            reasons.addAll(metadataWaits());
+        }
+        survey.obstacles().forEach((backend, obstacle) -> {
+            if (state.shards().stream().anyMatch(shard -> uses(shard, backend))) {
+                reasons.add(obstacle);
+            }
+        });
+        for (NodeView node : nodes) {
+            if (!node.liveness().equals(UP)) {
+                reasons.add(
+                        node.name() + (node.liveness().equals(ABSENT) ? " has not joined" : " is " + node.liveness()));
+            } else if (!node.waitingFor().isEmpty()) {
+                reasons.add(node.name() + ": " + node.waitingFor());
+            }
+        }
+        long exposed = segmentsShortOfCopies();
+        if (exposed > 0) {
+            reasons.add("segments with a copy on a broker that is down or has restarted: " + exposed);
+        }
+        return new Health(
+                red ? Health.Color.RED : reasons.isEmpty() ? Health.Color.GREEN : Health.Color.YELLOW, reasons);
+    }
+
+    private List<String> metadataWaits() {
+        return survey.metadataWaits().entrySet().stream()
+                .map(wait -> "the metadata member at " + wait.getKey() + ": " + wait.getValue())
+                .toList();
+    }
+
+    private static boolean uses(Shard shard, String backend) {
+        return shard.desired().equals(backend)
+                || ShardEndpoints.backendOf(shard).equals(backend);
+    }
+
+    /** A writer needs no metadata to go on, but cannot confirm its tails without it. */
+    private boolean takesWrites(Shard shard) {
+        Segment open = shard.chain().open();
+        if (open == null || !Surveyor.isOpen(shard) || survey.obstacles().containsKey(open.backend())) {
+            return false;
+        }
+        return survey.confirmed()
+                ? survey.tails().containsKey(shard.number())
+                : survey.answering().contains(shard.owner());
+    }
+
+    private boolean answersQueries(Shard shard) {
+        return shard.replicas().isEmpty()
+                || shard.replicas().stream()
+                        .map(state.members()::get)
+                        .anyMatch(replica -> replica != null
+                                && replica.up()
+                                && condition(replica.name()).ready());
+    }
+
+    /** A restarted broker may have lost anything, so its copies count only once they are recorded under its new run. */
+    private long segmentsShortOfCopies() {
+        return state.shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.placement().holders().stream().anyMatch(this::isFormerBroker))
+                .count();
+    }
+
+    private boolean isFormerBroker(Placement.Holder holder) {
+        Member member = state.members().get(holder.name());
+        return member != null
+                && member.role() == Role.BROKER
+                && (!member.up() || member.incarnation() != holder.incarnation());
+    }
+
+    private Condition condition(String node) {
+        Map<String, Condition> conditions = survey.conditions();
+        return conditions == null ? Condition.READY : conditions.getOrDefault(node, Condition.STARTING);
+    }
+
+    private List<NodeView> nodes() {
+        Map<String, Integer> shards = new HashMap<>();
+        for (Shard shard : state.shards()) {
+            shards.merge(shard.owner(), 1, Integer::sum);
+            shard.replicas().forEach(replica -> shards.merge(replica, 1, Integer::sum));
+        }
+        Map<String, NodeView> nodes = new TreeMap<>();
+        state.settings()
+                .expected()
+                .forEach((name, role) -> nodes.put(
+                        name,
+                        new NodeView(name, role.label(), "", ABSENT, "", shards.getOrDefault(name, 0), "", Map.of())));
+        for (Member member : state.members().values()) {
+            // A node that was never part of the plan, and is gone for good, is no longer one of the cluster's.
+            if (member.liveness() != Liveness.LOST || nodes.containsKey(member.name())) {
+                Condition condition = member.up() ? condition(member.name()) : Condition.READY;
+                nodes.put(
+                        member.name(),
+                        new NodeView(
+                                member.name(),
+                                member.role().label(),
+                                member.zone(),
+                                member.liveness().name().toLowerCase(Locale.ROOT),
+                                member.http(),
+                                shards.getOrDefault(member.name(), 0),
+                                condition.waitingFor(),
+                                new TreeMap<>(condition.figures())));
+            }
+        }
+        return List.copyOf(nodes.values());
+    }
+
+    private List<Integer> shardsWhere(Predicate<Shard> test) {
+        return state.shards().stream().filter(test).map(Shard::number).toList();
+    }
+
+    private static String describe(List<Integer> shards) {
+        return (shards.size() == 1 ? "shard " : "shards ") + ShardSet.format(shards);
+    }
+}

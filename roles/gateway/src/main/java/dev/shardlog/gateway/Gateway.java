@@ -1,0 +1,117 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.search.SearchClient;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks each request's token, hands it to its endpoint, and words the answer. */
+public final class Gateway implements HttpServer.Handler {
+    /** The server keeps a body until it is answered, so these limits are also the gateway's admission control. */
+    public static final HttpServer.Limits LIMITS = HttpServer.Limits.forBodiesOf(Limits.REQUEST_BYTES);
+
+    private final TokenCheck token;
+    private final Offload offload;
+    private final Metrics metrics;
+    private final RouteTable routes = new RouteTable();
+
+    /** Call this on {@code loop}, where everything that is passed must live. */
+    public static Gateway connect(
+            Loop loop,
+            Network network,
+            MetadataClient metadata,
+            Function<String, Backend> backends,
+            String node,
+            String token) {
+        ClusterAccess cluster = new NetworkAccess(loop, network, metadata, backends);
+        return new Gateway(
+                loop, node, token, metadata, cluster, new SearchClient(loop, network, metadata, cluster::tails));
+    }
+
+    Gateway(Loop loop, String node, String token, Metadata metadata, ClusterAccess cluster, SearchClient search) {
+        this.token = new TokenCheck(token);
+        this.offload = new Offload(loop);
+        Surveyor surveyor = new Surveyor(loop, metadata, cluster);
+        this.metrics = new Metrics(loop, surveyor, offload);
+        WriteEndpoints writes = new WriteEndpoints(loop, cluster, offload);
+        RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
+        ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
+        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload);
+        ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload);
+        SearchEndpoints documents = new SearchEndpoints(metadata, search);
+
+        routes.add("GET /", nodes::about);
+        routes.add("GET /metrics", metrics::scrape);
+        routes.add("GET /_cluster/health", nodes::health);
+        routes.add("GET /_cluster/status", nodes::status);
+        routes.add("POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
+
+        routes.add("GET /_log/routes", shards::routes);
+        routes.add("GET /_log/shards", shards::list, "tails");
+        routes.addWithBody("POST /_log/switch", shards::orderSwitch);
+        routes.add("GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
+        routes.add("GET /_log/shards/{shard}/_digest", documents::digest);
+
+        routes.add("GET /_log/consumers", consumers::list);
+        routes.add("PUT /_log/consumers/{name}", consumers::register);
+        routes.add("DELETE /_log/consumers/{name}", consumers::remove);
+        routes.addWithBody("POST /_log/consumers/{name}/_commit", consumers::commit);
+
+        routes.add("POST /_log/producers", writes::newProducer);
+        routes.addWithBody("POST /{index}/_append", writes::append);
+
+        routes.addWithBody("PUT /{index}", documents::createIndex);
+        routes.add("GET /{index}/_mapping", documents::mapping);
+        routes.add("GET /{index}/_doc/{id}", documents::get);
+        routes.add("GET,POST /{index}/_refresh", documents::refresh);
+        routes.addWithBody("GET,POST /{index}/_count", documents::count);
+        routes.addWithBody("GET,POST /{index}/_search", documents::search);
+    }
+
+    @Override
+    public @Nullable Reply screen(HttpRequest head) {
+        if (token.accepts(head.headers().get("Authorization"))) {
+            return null;
+        }
+        Failure denied = new Failure(Failure.Kind.DENIED, "send the cluster's token as 'Authorization: Bearer TOKEN'");
+        metrics.start("unauthorized").accept(401);
+        return Replies.withHeader(Replies.error(denied), "WWW-Authenticate", "Basic realm=\"shardlog\", Bearer");
+    }
+
+    @Override
+    public CompletableFuture<Reply> answer(HttpServer.Call request) {
+        RouteTable.Match match = routes.match(request);
+        IntConsumer finished = metrics.start(match.route());
+        return completedFuture(match)
+                .thenCompose(matched -> matched.answer().get())
+                .exceptionally(error -> Replies.error(Failure.of(error)))
+                .thenCompose(reply -> match.pretty()
+                        ? offload.run(reply.body().length, () -> Replies.indented(reply))
+                        : completedFuture(reply))
+                .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
+    }
+
+    @Override
+    public Reply refusal(int status, String reason) {
+        return switch (status) {
+            case 400 -> Replies.error(Failure.invalid(reason));
+            case 413 -> Replies.error(new Failure(Failure.Kind.TOO_LARGE, reason));
+            case 429 -> Replies.error(new Failure(Failure.Kind.OVERLOADED, reason));
+            default -> Replies.error(ApiError.of(status, "internal_server_error", reason));
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package dev.shardlog.gateway;
+
+import dev.shardlog.runtime.Failure;
+import java.util.Collection;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** The body of a request that steers the cluster. It is small, so it is parsed on the loop. */
+final class JsonBody {
+    static final int MAX_BYTES = 256 << 10;
+
+    private final JsonNode object;
+
+    private JsonBody(JsonNode object) {
+        this.object = object;
+    }
+
+    /** Refuses anything but an object with some of these fields. */
+    static JsonBody parse(byte[] json, String... fields) {
+        if (json.length > MAX_BYTES) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE, "the body has " + json.length + " bytes; the limit here is " + MAX_BYTES);
+        }
+        JsonNode object = StrictJson.readObject(json, parser -> parser.<JsonNode>readValueAsTree());
+        for (String name : object.propertyNames()) {
+            if (!List.of(fields).contains(name)) {
+                throw unknownField(name, fields);
+            }
+        }
+        return new JsonBody(object);
+    }
+
+    static Failure unknownField(String name, String... fields) {
+        return Failure.invalid("unknown field '" + name + "'; "
+                + (fields.length == 0 ? "this request takes none" : "the fields are " + String.join(", ", fields)));
+    }
+
+    boolean has(String field) {
+        return object.hasNonNull(field);
+    }
+
+    String text(String field) {
+        if (!object.path(field).isString()) {
+            throw Failure.invalid("'" + field + "' must be given, as a string");
+        }
+        return object.path(field).stringValue();
+    }
+
+    long number(String field) {
+        JsonNode value = object.path(field);
+        if (!value.isIntegralNumber() || !value.canConvertToLong() || value.longValue() < 0) {
+            throw Failure.invalid("'" + field + "' must be a whole number from 0 up");
+        }
+        return value.longValue();
+    }
+
+    JsonBody object(String field) {
+        if (!object.path(field).isObject()) {
+            throw Failure.invalid("'" + field + "' must be given, as an object");
+        }
+        return new JsonBody(object.path(field));
+    }
+
+    Collection<String> fields() {
+        return object.propertyNames();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.shardlog.gateway;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/** Builds answers. */
+final class Replies {
+    private static final String JSON = "application/json; charset=UTF-8";
+
+    private Replies() {}
+
+    static Reply json(int status, byte[] body) {
+        return Reply.of(status, JSON, body);
+    }
+
+    static Reply ok(Object value) {
+        return json(200, ApiJson.encode(value));
+    }
+
+    static Reply acknowledged() {
+        return ok(Map.of("acknowledged", true));
+    }
+
+    static Reply error(Failure failure) {
+        return error(ApiError.of(failure));
+    }
+
+    static Reply error(ApiError error) {
+        return json(error.status(), ApiJson.encode(error));
+    }
+
+    static Reply withHeader(Reply reply, String name, String value) {
+        Map<String, String> headers = new TreeMap<>(reply.headers());
+        headers.put(name, value);
+        return new Reply(reply.status(), headers, reply.body());
+    }
+
+    /** The same answer, laid out for people. */
+    static Reply indented(Reply reply) {
+        if (!JSON.equals(reply.headers().get("Content-Type"))) {
+            return reply;
+        }
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (JsonParser in = ApiJson.MAPPER.createParser(reply.body());
+                JsonGenerator out =
+                        ApiJson.MAPPER.writerWithDefaultPrettyPrinter().createGenerator(body)) {
+            while (in.nextToken() != null) {
+                if (in.currentToken().isNumeric()) {
+                    out.writeNumber(in.getString());
+                } else {
+                    out.copyCurrentEvent(in);
+                }
+            }
+        }
+        body.write('\n');
+        return new Reply(reply.status(), reply.headers(), body.toByteArray());
+    }
+}

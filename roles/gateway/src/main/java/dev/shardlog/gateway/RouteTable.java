@@ -1,0 +1,126 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Finds a request's endpoint. A parameter or a body that the endpoint does not take is refused, never ignored. */
+final class RouteTable {
+    private static final String PRETTY = "pretty";
+
+    /** Answers a request. It refuses by throwing a {@link Failure}, or by failing with one. */
+    interface Endpoint {
+        CompletableFuture<Reply> answer(ApiCall call);
+    }
+
+    /**
+     * What to do with a request.
+     *
+     * @param route the method and the path's pattern, which are few enough to label metrics
+     */
+    record Match(String route, boolean pretty, Supplier<CompletableFuture<Reply>> answer) {}
+
+    private record Route(
+            List<String> methods,
+            String path,
+            List<String> parts,
+            List<String> parameters,
+            boolean takesBody,
+            Endpoint endpoint) {
+        boolean fits(List<String> requested) {
+            return parts.size() == requested.size()
+                    && IntStream.range(0, parts.size()).allMatch(i -> fits(parts.get(i), requested.get(i)));
+        }
+
+        /** Names that start with an underscore belong to the API, so they are never taken for an index. */
+        private static boolean fits(String part, String requested) {
+            return part.startsWith("{")
+                    ? !requested.isEmpty() && !(part.equals("{index}") && requested.startsWith("_"))
+                    : part.equals(requested);
+        }
+    }
+
+    private final List<Route> routes = new ArrayList<>();
+
+    /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
+    void add(String route, Endpoint endpoint, String... parameters) {
+        add(route, endpoint, List.of(parameters), false);
+    }
+
+    void addWithBody(String route, Endpoint endpoint) {
+        add(route, endpoint, List.of(), true);
+    }
+
+    private void add(String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {
+        String[] words = route.split(" ", 2);
+        List<String> methods = List.of(words[0].split(",", -1));
+        routes.add(new Route(methods, words[1], Target.parse(words[1]).path(), parameters, takesBody, endpoint));
+    }
+
+    Match match(HttpServer.Call request) {
+        Target target;
+        try {
+            target = Target.parse(request.uri());
+        } catch (Failure malformed) {
+            return refuse(Replies.error(malformed), false);
+        }
+        boolean pretty = !target.query().getOrDefault(PRETTY, "false").equals("false");
+        String method = request.method().equals("HEAD") ? "GET" : request.method();
+        Set<String> allowed = new TreeSet<>();
+        for (Route route : routes) {
+            if (route.fits(target.path())) {
+                if (route.methods().contains(method)) {
+                    return new Match(method + " " + route.path(), pretty, () -> call(route, target, request));
+                }
+                allowed.addAll(route.methods());
+            }
+        }
+        String unsupported = request.method() + " /" + String.join("/", target.path()) + " is not supported";
+        if (allowed.isEmpty()) {
+            return refuse(Replies.error(Failure.invalid(unsupported)), pretty);
+        }
+        String methods = String.join(", ", allowed);
+        ApiError error = ApiError.of(405, "method_not_allowed_exception", unsupported + "; that path takes " + methods);
+        return refuse(Replies.withHeader(Replies.error(error), "Allow", methods), pretty);
+    }
+
+    private static Match refuse(Reply reply, boolean pretty) {
+        return new Match("unsupported", pretty, () -> completedFuture(reply));
+    }
+
+    private static CompletableFuture<Reply> call(Route route, Target target, HttpServer.Call request) {
+        for (String parameter : target.query().keySet()) {
+            if (!parameter.equals(PRETTY) && !route.parameters().contains(parameter)) {
+                throw Failure.invalid("the parameter '" + parameter + "' is not supported on " + route.path()
+                        + (route.parameters().isEmpty()
+                                ? ""
+                                : ", which takes " + String.join(", ", route.parameters())));
+            }
+        }
+        String encoding = request.headers().get("Content-Encoding", "identity");
+        if (request.body().length > 0 && !encoding.equalsIgnoreCase("identity")) {
+            throw Failure.invalid("Content-Encoding '" + encoding + "' is not supported");
+        }
+        if (!route.takesBody() && request.body().length > 0) {
+            JsonBody.parse(request.body());
+        }
+        Map<String, String> variables = new TreeMap<>();
+        for (int i = 0; i < route.parts().size(); i++) {
+            variables.put(route.parts().get(i), target.path().get(i));
+        }
+        String accept = request.headers().get("Accept", "");
+        return route.endpoint().answer(new ApiCall(variables, target.query(), accept, request.body()));
+    }
+}

@@ -1,0 +1,45 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Exactly-once writes. The producer and its sequence come from the caller, so a resend may go to any node. */
+final class WriteEndpoints {
+    /** A write is acknowledged or refused within 2 s; this leaves time for the answer to travel. */
+    static final Duration PATIENCE = Duration.ofMillis(1800);
+
+    private static final int ACK_BYTES = 64;
+
+    private final Loop loop;
+    private final ClusterAccess cluster;
+    private final Offload offload;
+
+    WriteEndpoints(Loop loop, ClusterAccess cluster, Offload offload) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.offload = offload;
+    }
+
+    CompletableFuture<Reply> newProducer(ApiCall call) {
+        return completedFuture(
+                Replies.ok(Map.of("producer", ProducerId.issue(loop).toString())));
+    }
+
+    CompletableFuture<Reply> append(ApiCall call) {
+        String index = call.index();
+        return offload.run(call.body().length, () -> {
+                    AppendRequest request = AppendRequest.parse(index, call.body());
+                    return cluster.append(request.producer(), request.sequence(), request.writes(), PATIENCE);
+                })
+                .thenCompose(Function.identity())
+                .thenCompose(
+                        acks -> offload.run((long) ACK_BYTES * acks.size(), () -> Replies.ok(Map.of("acks", acks))));
+    }
+}
