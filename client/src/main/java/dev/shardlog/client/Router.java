@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 /** Sends every lane's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
 public final class Router {
     /** Under load, entries gather for this long. A lone one leaves at once. */
-    private static final Duration LINGER = Duration.ofNanos(1_000_000);
+    private static final Duration LINGER = Duration.ofMillis(1);
 
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
@@ -64,7 +64,7 @@ public final class Router {
                     network.call(writer, new Append(entries.array()), timeout, this::hear),
                     answers -> {
                         hear(answers);
-                        finish(LOST);
+                        finish(Failure.unknown("part of an answer was lost"));
                     },
                     this::finish);
         }
@@ -94,8 +94,6 @@ public final class Router {
     }
 
     private record Target(int writer, Duration timeout) {}
-
-    private static final Failure LOST = Failure.unknown("part of an answer was lost");
 
     private final Loop loop;
     private final Network network;

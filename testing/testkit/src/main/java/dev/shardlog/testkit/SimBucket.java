@@ -285,7 +285,9 @@ public final class SimBucket {
                     result.completeExceptionally(Failure.unknown("the store failed a request"));
                 });
                 if (!refused) {
-                    world.afterNs(random.nextLong(1L << random.nextInt(24, 35)), action::get);
+                    world.afterNs(random.nextLong(1L << random.nextInt(24, 35)), () -> {
+                        var _ = action.get();
+                    });
                 }
                 return result;
             }
