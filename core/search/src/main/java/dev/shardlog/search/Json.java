@@ -1,0 +1,86 @@
+package dev.shardlog.search;
+
+import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads requests strictly, and writes replies. */
+final class Json {
+    private static final int MAX_DEPTH = 64;
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_DEPTH)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .build();
+
+    private Json() {}
+
+    /** An empty body counts as an empty object. */
+    static JsonNode read(byte[] body) {
+        try {
+            JsonNode json = MAPPER.readTree(body);
+            return json.isMissingNode() ? object() : json;
+        } catch (JacksonException | NumberFormatException malformed) {
+            throw Failure.invalid("malformed JSON: "
+                    + (malformed instanceof JacksonException e ? e.getOriginalMessage() : malformed.getMessage()));
+        }
+    }
+
+    static ObjectNode object() {
+        return MAPPER.createObjectNode();
+    }
+
+    static Reply reply(int status, JsonNode body) {
+        return new Reply(status, MAPPER.writeValueAsBytes(body));
+    }
+
+    static Set<Map.Entry<String, JsonNode>> members(String what, JsonNode json) {
+        if (!json.isObject()) {
+            throw Failure.invalid("[" + what + "] must be an object");
+        }
+        return json.properties();
+    }
+
+    /** Refuses anything but an object with some of these members. */
+    static void allow(String what, JsonNode json, String... names) {
+        for (Map.Entry<String, JsonNode> member : members(what, json)) {
+            if (!Arrays.asList(names).contains(member.getKey())) {
+                throw Failure.invalid("[" + member.getKey() + "] is not supported in [" + what + "]");
+            }
+        }
+    }
+
+    static String scalar(String what, JsonNode json) {
+        if (!json.isValueNode() || json.isNull()) {
+            throw Failure.invalid("[" + what + "] must be a string, a number or a boolean");
+        }
+        return json.asString();
+    }
+
+    static boolean flag(JsonNode parent, String name, boolean otherwise) {
+        return parent.has(name) ? Values.truth(name, scalar(name, parent.get(name))) : otherwise;
+    }
+
+    static int count(JsonNode parent, String name, int otherwise) {
+        if (!parent.has(name)) {
+            return otherwise;
+        }
+        String text = scalar(name, parent.get(name));
+        if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
+            throw Failure.invalid("[" + name + "] must be a whole number from 0 up, not [" + text + "]");
+        }
+        return Integer.parseInt(text);
+    }
+}

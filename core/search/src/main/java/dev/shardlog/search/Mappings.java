@@ -1,0 +1,92 @@
+package dev.shardlog.search;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mappings in the metadata. Any thread may read them.
+ *
+ * <pre>
+ * indexes/INDEX        empty; rewritten with each new field, so its version guards the whole mapping
+ * fields/INDEX/PATH    a {@link Field}, written once
+ * </pre>
+ */
+public final class Mappings {
+    public static final int MAX_INDEXES = 1000;
+
+    private static final String INDEXES = "indexes/";
+
+    private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
+
+    /** The mapping as of this state or a later one, or null if the state has no such index. */
+    public @Nullable Mapping find(ClusterState state, String index) {
+        Stored guard = state.values().get(INDEXES + index);
+        if (guard == null) {
+            return null;
+        }
+        Mapping known = decoded.get(index);
+        if (known != null && known.version() >= guard.version()) {
+            return known;
+        }
+        Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
+        String prefix = fieldPrefix(index);
+        // '0' follows '/', so this range holds every path, whatever character it starts with.
+        state.values()
+                .subMap(prefix, "fields/" + index + "0")
+                .forEach((key, stored) -> fields.computeIfAbsent(
+                        key.substring(prefix.length()), path -> Wire.decode(stored.bytes(), Field.class)));
+        Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields));
+        decoded.put(index, mapping);
+        return mapping;
+    }
+
+    public static boolean hasRoomForIndex(ClusterState state) {
+        return state.values(INDEXES).size() < MAX_INDEXES;
+    }
+
+    /**
+     * A command that creates an index if it is absent, and adds those of the fields that are new and still possible.
+     * It conflicts if the mapping has changed since {@code state}.
+     *
+     * @param wanted in order of need, each object before its fields
+     */
+    public Command.Put extend(ClusterState state, String index, Map<String, Field> wanted) {
+        Mapping known = find(state, index);
+        Map<String, Long> expected = new TreeMap<>();
+        Map<String, byte[]> writes = new TreeMap<>();
+        expected.put(INDEXES + index, known == null ? 0 : known.version());
+        writes.put(INDEXES + index, new byte[0]);
+        if (known == null) {
+            if (!hasRoomForIndex(state)) {
+                throw Failure.invalid("the cluster has " + MAX_INDEXES + " indexes, which is the limit");
+            }
+            // Creations take turns, or two at once could pass the limit, and replicas could disagree about one.
+            Stored turn = state.values().get("index-creation");
+            expected.put("index-creation", turn == null ? 0 : turn.version());
+            writes.put("index-creation", new byte[0]);
+        }
+        Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
+        wanted.forEach((path, field) -> {
+            Field parent = fields.get(Mapping.parentOf(path));
+            boolean fits = path.indexOf('.') < 0 || (parent != null && parent.type() == FieldType.OBJECT);
+            if (fits && fields.size() < Mapping.MAX_FIELDS && fields.putIfAbsent(path, field) == null) {
+                writes.put(fieldPrefix(index) + path, Wire.encode(field));
+            }
+        });
+        return new Command.Put(expected, writes, List.of());
+    }
+
+    private static String fieldPrefix(String index) {
+        return "fields/" + index + "/";
+    }
+}

@@ -1,0 +1,47 @@
+package dev.shardlog.search;
+
+import dev.shardlog.runtime.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What indexers are asked. One that cannot answer yet fails in a passing way, and the caller tries another. */
+public final class Messages {
+    private Messages() {}
+
+    /** Reads a document once every write below {@code tail} has been applied to its shard. */
+    public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}
+
+    public record Found(boolean indexExists, @Nullable Document document) {}
+
+    /**
+     * A partition to search.
+     *
+     * @param floors for each of its shards, a position below which every write must be reflected
+     */
+    public record Target(int partition, long[] floors) {}
+
+    /**
+     * What to find.
+     *
+     * @param top how many of the best hits to return
+     * @param countUpTo matches past this many need not be counted
+     */
+    public record Search(String index, Query query, int top, int countUpTo, boolean withSource) {}
+
+    /** @param evenIfLagging false while the caller may still find a replica that is up to date */
+    public record SearchPartitions(List<Target> targets, Search search, boolean evenIfLagging)
+            implements Request<Hits> {}
+
+    /** @param exact false if {@code total} is only a lower bound */
+    public record Hits(long total, boolean exact, List<Hit> best) {}
+
+    public record Hit(float score, Document document) {}
+
+    /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
+    public record HoldShard(int shard) implements Request<Long> {}
+
+    /** Applies a held shard up to exactly this position, hashes its documents there, and lets it go on. */
+    public record DigestShard(int shard, long position) implements Request<Digest> {}
+
+    public record Digest(long documents, String hash) {}
+}

@@ -1,0 +1,13 @@
+/**
+ * Documents and search, as seen from outside an indexer. Nothing here knows Lucene.
+ *
+ * <p>Start at {@link dev.shardlog.search.SearchClient}. It parses a request into a {@link dev.shardlog.search.Query},
+ * sends one of the {@link dev.shardlog.search.Messages} to a replica of each {@link dev.shardlog.search.Partition}
+ * ({@code Replicas} chooses and hedges), and merges the answers. {@code Refreshes} keeps the positions that every
+ * search must reflect.
+ *
+ * <p>{@link dev.shardlog.search.Mappings} keeps each {@link dev.shardlog.search.Field} in the metadata, where its type
+ * is decided once. {@link dev.shardlog.search.Values} reads a value as its field's type, for documents and queries
+ * alike.
+ */
+package dev.shardlog.search;
