@@ -62,7 +62,7 @@ record SearchRequest(Messages.Search search, int from, boolean withTotal) {
         }
         List<Messages.Hit> best = parts.stream()
                 .flatMap(part -> part.best().stream())
-                .sorted(Comparator.comparing(Messages.Hit::score).reversed())
+                .sorted(Comparator.comparingDouble(Messages.Hit::score).reversed())
                 .limit(search.top())
                 .toList();
         hits.put(
