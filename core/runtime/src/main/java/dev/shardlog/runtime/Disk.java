@@ -12,6 +12,9 @@ import java.util.List;
  * {@code OVERLOADED}, and may be partly done. An {@link IOException} is fatal.
  */
 public interface Disk {
+    /** What the offsets, lengths and buffer addresses of {@link #openDirect} files are multiples of. */
+    int DIRECT_ALIGNMENT = 4096;
+
     /** An open file. Different workers may read and write it at once. */
     interface File extends AutoCloseable {
         long size() throws IOException;
@@ -36,6 +39,14 @@ public interface Disk {
 
     /** Opens a file, creating it if it is absent. */
     File open(String name) throws IOException;
+
+    /**
+     * As {@link #open}, but past the page cache where the file system allows that. Every read and write must be aligned
+     * to {@link #DIRECT_ALIGNMENT}. Writes still need a sync.
+     */
+    default File openDirect(String name) throws IOException {
+        return open(name);
+    }
 
     /** Atomically replaces {@code to}. */
     void rename(String from, String to) throws IOException;

@@ -1,0 +1,19 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+
+/**
+ * One flush of one writer, for all of its segments on one broker. With no blocks, it asks whether the broker would take
+ * some.
+ *
+ * @param incarnation the run of the broker that the segments name; any other run answers {@code CONFLICT}
+ * @param blocks joined
+ * @param closed segments to seal once the blocks are accepted
+ */
+public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> closed)
+        implements Request<AppendBlocks.Synced> {
+    /** Every block is synced, except that nothing is promised for the {@code sealed} segments. */
+    public record Synced(List<SegmentId> sealed) {}
+}

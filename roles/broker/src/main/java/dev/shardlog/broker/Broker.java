@@ -1,0 +1,99 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.broker.store.BlockStore;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The broker service. It has no leader: it stores what writers send, answers for what it holds, and mends itself. */
+public final class Broker {
+    private final Loop loop;
+    private final Registry registry;
+    private final Presence presence;
+    private final Gate gate;
+
+    /** Starts serving once the disk has been read. Until then requests fail as retryable. */
+    public Broker(Loop loop, Network network, Disk disk, Registry registry, Presence presence, BrokerTuning tuning) {
+        this.loop = loop;
+        this.registry = registry;
+        this.presence = presence;
+        this.gate = new Gate(loop, registry);
+        presence.report(Condition.STARTING);
+        loop.when(
+                BlockStore.open(loop, disk, tuning.store(), this::isDead),
+                store -> {
+                    network.serve(AppendBlocks.class, request -> append(store, request));
+                    network.serve(SealSegment.class, request -> seal(store, request.segment()));
+                    network.serve(ReadBlocks.class, request -> read(store, request));
+                    network.serve(RepairBlocks.class, request -> repair(store, request.blocks()));
+                    new Upkeep(loop, network, registry, presence, store, tuning).start();
+                },
+                loop::fail);
+    }
+
+    private CompletableFuture<AppendBlocks.Synced> append(BlockStore store, AppendBlocks request) {
+        // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
+        if (request.incarnation() != presence.incarnation()) {
+            throw Failure.conflict(presence.name() + " has restarted");
+        }
+        store.requireRoom(false);
+        List<Block> blocks = Block.split(request.blocks());
+        CompletableFuture<AppendBlocks.Synced> answer = new CompletableFuture<>();
+        List<Block> kept = new ArrayList<>(blocks.size());
+        Set<SegmentId> sealed = new LinkedHashSet<>();
+        for (Block block : blocks) {
+            if (gate.admit(block.segment(), answer)) {
+                kept.add(block);
+            } else {
+                sealed.add(block.segment());
+                // The slowest broker may hear of a segment's end before its last blocks, and would only refill them.
+                if (registry.fate(block.segment()) instanceof Fate.Ended(long length) && block.offset() < length) {
+                    kept.add(block);
+                }
+            }
+        }
+        request.closed().forEach(gate::seal);
+        loop.when(
+                store.write(kept.size() == blocks.size() ? request.blocks() : Block.join(kept), kept),
+                done -> answer.complete(new AppendBlocks.Synced(List.copyOf(sealed))),
+                answer::completeExceptionally);
+        return answer;
+    }
+
+    private CompletableFuture<SealSegment.Holding> seal(BlockStore store, SegmentId segment) {
+        gate.seal(segment);
+        return gate.settled(segment)
+                .thenApply(done -> new SealSegment.Holding(
+                        presence.incarnation(), store.held(segment), store.damaged(segment), isDead(segment)));
+    }
+
+    private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {
+        if (isDead(request.segment())) {
+            throw CopyReader.gone(request.segment());
+        }
+        return store.read(request.segment(), request.offset(), request.limit(), request.maxBytes())
+                .thenApply(ReadBlocks.Joined::new);
+    }
+
+    private CompletableFuture<Done> repair(BlockStore store, byte[] joined) {
+        store.requireRoom(true);
+        return store.write(joined, Block.split(joined));
+    }
+
+    private boolean isDead(SegmentId segment) {
+        return registry.fate(segment) instanceof Fate.Dead;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.Registry.Server;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A node's handle on a cluster of at least three {@link Broker}s. */
+public final class BrokerBackend implements Backend {
+    /** What is kept for resending to a broker that lags the other two. */
+    private static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+    private final Peers peers;
+    private final Shunned shunned;
+    private final Outbox outbox;
+    private final Map<Integer, Optional<Placement>> placements = new HashMap<>();
+    private List<Server> placedAmong = List.of();
+
+    public BrokerBackend(Loop loop, Network network, Registry registry) {
+        this.peers = new Peers(loop, network, registry);
+        this.shunned = new Shunned(peers, placements::clear);
+        this.outbox = new Outbox(peers, shunned, MAX_BACKLOG_BYTES);
+    }
+
+    @Override
+    public Optional<Placement> place(int shard) {
+        List<Server> servers = peers.registry().servers();
+        if (!servers.equals(placedAmong)) {
+            placements.clear();
+        }
+        placedAmong = servers;
+        return placements.computeIfAbsent(shard, number -> Placements.choose(number, servers, this::isUsable));
+    }
+
+    @Override
+    public Loglet loglet(SegmentId segment, Placement placement) {
+        return new BrokerLoglet(peers, outbox, segment, placement);
+    }
+
+    private boolean isUsable(Server server) {
+        return server.liveness() == Liveness.UP && !shunned.contains(server.holder());
+    }
+}

@@ -1,0 +1,66 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gathers a node's appends, for all of its segments, into one message for each broker. */
+final class Outbox {
+    /** A lone append leaves at once. A stream waits up to this long, and costs far fewer messages and syncs. */
+    private static final Duration FLUSH_GAP = Duration.ofMillis(1);
+
+    private final Peers peers;
+    private final Shunned shunned;
+    private final long maxBacklogBytes;
+    private final Trigger flush;
+    private final Map<Holder, BrokerLink> links = new HashMap<>();
+    private final List<QuorumAppender> due = new ArrayList<>();
+
+    Outbox(Peers peers, Shunned shunned, long maxBacklogBytes) {
+        this.peers = peers;
+        this.shunned = shunned;
+        this.maxBacklogBytes = maxBacklogBytes;
+        this.flush = new Trigger(peers.loop(), FLUSH_GAP, this::flush);
+    }
+
+    Loglet.Appender open(SegmentId segment, Placement placement, Loglet.Listener listener) {
+        List<BrokerLink> targets = placement.holders().stream()
+                .filter(holder -> holder.incarnation() != Placements.ABSENT)
+                .map(holder -> links.computeIfAbsent(holder, this::link))
+                .toList();
+        return new QuorumAppender(segment, targets, listener, appender -> {
+            due.add(appender);
+            flush.request();
+        });
+    }
+
+    private BrokerLink link(Holder holder) {
+        return new BrokerLink(peers, holder, maxBacklogBytes, cause -> {
+            links.remove(holder);
+            shunned.add(holder, cause);
+        });
+    }
+
+    private void flush() {
+        Map<BrokerLink, List<QuorumAppender>> shares = new LinkedHashMap<>();
+        for (QuorumAppender appender : due) {
+            appender.forEachLink(link ->
+                    shares.computeIfAbsent(link, none -> new ArrayList<>()).add(appender));
+        }
+        Map<List<QuorumAppender>, List<Parcel>> packed = new HashMap<>();
+        shares.forEach(
+                (link, share) -> packed.computeIfAbsent(share, Parcel::pack).forEach(link::offer));
+        due.forEach(appender -> appender.unsent().clear());
+        due.clear();
+        // Last, because a listener that hears of a cut may append.
+        shares.keySet().forEach(BrokerLink::checkBacklog);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** One round of sealing a segment on all of its brokers. It ends as soon as the answers are enough for its caller. */
+final class Poll {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final Peers peers;
+    private final SegmentId segment;
+    private final List<Holder> holders;
+    private final Map<Holder, SealSegment.Holding> answers = new LinkedHashMap<>();
+    private final List<String> excuses = new ArrayList<>();
+    private Runnable onProgress = () -> {};
+
+    Poll(Peers peers, SegmentId segment, Placement placement) {
+        this.peers = peers;
+        this.segment = segment;
+        this.holders = placement.holders();
+        for (Holder holder : holders) {
+            peers.loop()
+                    .when(
+                            peers.call(holder.name(), new SealSegment(segment), TIMEOUT),
+                            answer -> {
+                                answers.put(holder, answer);
+                                onProgress.run();
+                            },
+                            failure -> {
+                                excuses.add(holder.name() + " (" + failure.getMessage() + ")");
+                                onProgress.run();
+                            });
+        }
+    }
+
+    /** What is known so far. */
+    Evidence evidence() {
+        List<Holder> lost = holders.stream()
+                .filter(holder -> peers.is(holder.name(), Liveness.LOST))
+                .toList();
+        return new Evidence(holders, new LinkedHashMap<>(answers), lost);
+    }
+
+    /** Gives the first evidence that is enough, or fails in a passing way once no more can come. One wait at a time. */
+    CompletableFuture<Evidence> until(Predicate<Evidence> enough) {
+        CompletableFuture<Evidence> result = new CompletableFuture<>();
+        onProgress = () -> {
+            Evidence evidence = evidence();
+            if (enough.test(evidence)) {
+                result.complete(evidence);
+            } else if (answers.size() + excuses.size() == holders.size()) {
+                result.completeExceptionally(Failure.unknown("segment " + segment + " waits for "
+                        + (excuses.isEmpty()
+                                ? "a sound copy of offset " + evidence.tail()
+                                : String.join(" or ", excuses))));
+            }
+        };
+        onProgress.run();
+        return result;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.shardlog.broker;
+
+import static dev.shardlog.runtime.Invariants.require;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The writing end of one segment. What two brokers have synced is durable; with fewer than two left it is broken. */
+final class QuorumAppender implements Loglet.Appender {
+    private final SegmentId segment;
+    private final Loglet.Listener listener;
+    private final Consumer<QuorumAppender> onUnsent;
+    private final List<Block> unsent = new ArrayList<>();
+
+    /** A link that is lost becomes null. Its tail still counts. */
+    private final @Nullable BrokerLink[] links;
+
+    private final long[] tails;
+    private long next;
+    private long durable;
+    private boolean closed;
+    private boolean silent;
+
+    /** Calls {@code onUnsent} when there comes to be something to flush. */
+    QuorumAppender(
+            SegmentId segment, List<BrokerLink> links, Loglet.Listener listener, Consumer<QuorumAppender> onUnsent) {
+        require(
+                links.size() >= Placements.QUORUM && links.size() <= Placements.COPIES,
+                "a segment has two or three brokers");
+        this.segment = segment;
+        this.listener = listener;
+        this.onUnsent = onUnsent;
+        this.links = links.toArray(new BrokerLink[Placements.COPIES]);
+        this.tails = new long[Placements.COPIES];
+        links.forEach(link -> link.attach(this));
+    }
+
+    @Override
+    public void append(Block block) {
+        require(block.offset() == next, "a segment's offsets are dense");
+        next = block.nextOffset();
+        if (!silent) {
+            requestFlush();
+            unsent.add(block);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            requestFlush();
+            closed = true;
+            fallSilent();
+        }
+    }
+
+    SegmentId segment() {
+        return segment;
+    }
+
+    List<Block> unsent() {
+        return unsent;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean awaits(long tail) {
+        return !silent && durable < tail;
+    }
+
+    void forEachLink(Consumer<BrokerLink> action) {
+        for (BrokerLink link : links) {
+            if (link != null) {
+                action.accept(link);
+            }
+        }
+    }
+
+    void synced(BrokerLink link, long tail) {
+        int index = indexOf(link);
+        if (index >= 0 && !silent) {
+            tails[index] = tail;
+            long median = Math.max(Math.min(tails[0], tails[1]), Math.min(Math.max(tails[0], tails[1]), tails[2]));
+            if (median > durable) {
+                durable = median;
+                listener.durable(median);
+            }
+        }
+    }
+
+    void lose(BrokerLink link, Failure cause) {
+        int index = indexOf(link);
+        if (index < 0 || silent) {
+            return;
+        }
+        links[index] = null;
+        link.detach(this);
+        if (Arrays.stream(links).filter(Objects::nonNull).count() < Placements.QUORUM) {
+            fallSilent();
+            listener.broken(cause);
+        }
+    }
+
+    private void requestFlush() {
+        if (unsent.isEmpty()) {
+            onUnsent.accept(this);
+        }
+    }
+
+    private void fallSilent() {
+        silent = true;
+        forEachLink(link -> link.detach(this));
+    }
+
+    private int indexOf(BrokerLink link) {
+        for (int index = 0; index < links.length; index++) {
+            if (link.equals(links[index])) {
+                return index;
+            }
+        }
+        return -1;
+    }
+}

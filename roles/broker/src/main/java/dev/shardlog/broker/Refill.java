@@ -1,0 +1,130 @@
+package dev.shardlog.broker;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.broker.store.BlockStore;
+import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.Registry.Linked;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Copies the blocks that a broker lacks from its peers, many segments at a time and at a limited rate. */
+final class Refill {
+    /** Segments are read side by side because their blocks are neighbours in the peers' journals. */
+    private static final int SEGMENTS_AT_ONCE = 32;
+
+    private static final int READ_BYTES = 256 << 10;
+
+    private final Peers peers;
+    private final Loop loop;
+    private final String self;
+    private final BlockStore store;
+    private final long bytesPerSecond;
+
+    /** In the order of their turns. One that fails goes to the back, so it holds up no other. */
+    private final Map<SegmentId, Linked> wanted = new LinkedHashMap<>();
+
+    private final Set<SegmentId> resting = new HashSet<>();
+    private String trouble = "";
+    private boolean busy;
+
+    Refill(Peers peers, String self, BlockStore store, long bytesPerSecond) {
+        this.peers = peers;
+        this.loop = peers.loop();
+        this.self = self;
+        this.store = store;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** An open segment has no known length, so only its damage can be mended. */
+    Ranges missing(Linked segment) {
+        return segment.fate() instanceof Fate.Ended(long length)
+                ? store.missingBelow(segment.id(), length)
+                : store.damaged(segment.id());
+    }
+
+    /** Replaces the list of segments to fill. */
+    void want(List<Linked> segments) {
+        wanted.keySet().retainAll(segments.stream().map(Linked::id).collect(Collectors.toSet()));
+        segments.forEach(segment -> wanted.put(segment.id(), segment));
+        resting.clear();
+        if (wanted.isEmpty()) {
+            trouble = "";
+        }
+        if (!busy) {
+            round();
+        }
+    }
+
+    /** The latest failure, as an aside for an operator; or nothing. */
+    String trouble() {
+        return trouble;
+    }
+
+    private void round() {
+        List<Linked> turn = wanted.values().stream()
+                .filter(segment -> !resting.contains(segment.id()))
+                .limit(SEGMENTS_AT_ONCE)
+                .toList();
+        busy = !turn.isEmpty() && !store.isFull();
+        if (busy) {
+            long startNs = loop.nowNs();
+            loop.when(
+                    Futures.all(turn.stream().map(this::copySome).toList()),
+                    copied -> {
+                        long bytes =
+                                copied.stream().mapToLong(Integer::longValue).sum();
+                        long restNs = Duration.ofSeconds(bytes)
+                                        .dividedBy(bytesPerSecond)
+                                        .toNanos()
+                                - (loop.nowNs() - startNs);
+                        loop.schedule(Duration.ofNanos(Math.max(0, restNs)), this::round);
+                    },
+                    loop::fail);
+        }
+    }
+
+    /** Gives the number of bytes copied. */
+    private CompletableFuture<Integer> copySome(Linked segment) {
+        SegmentId id = segment.id();
+        Ranges missing = missing(segment);
+        if (missing.isEmpty()) {
+            wanted.remove(id);
+            return completedFuture(0);
+        }
+        // A hole that no peer can fill must not keep the others from being filled.
+        Ranges.Span hole =
+                missing.spans().get(loop.random().nextInt(missing.spans().size()));
+        List<Holder> others = segment.placement().holders().stream()
+                .filter(holder -> !holder.name().equals(self))
+                .toList();
+        return CopyReader.read(peers, others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
+                .thenCompose(blocks -> {
+                    store.requireRoom(false);
+                    byte[] joined = Block.join(blocks);
+                    return store.write(joined, blocks).thenApply(done -> joined.length);
+                })
+                .exceptionally(error -> {
+                    trouble = " (" + Failure.of(error).getMessage() + ")";
+                    resting.add(id);
+                    Linked later = wanted.remove(id);
+                    if (later != null) {
+                        wanted.put(id, later);
+                    }
+                    return 0;
+                });
+    }
+}

@@ -1,0 +1,17 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Request;
+
+/** Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken. */
+public record SealSegment(SegmentId segment) implements Request<SealSegment.Holding> {
+    /**
+     * What a broker has of the segment, including every append that it accepted before the seal.
+     *
+     * @param incarnation the run that answers
+     * @param damaged what this run knows that it had, and has lost
+     * @param dead whether the segment was trimmed, so that the ranges say nothing
+     */
+    public record Holding(long incarnation, Ranges held, Ranges damaged, boolean dead) {}
+}

@@ -1,0 +1,79 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.broker.store.Ranges;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives a second copy to every block below a tail that the evidence shows on only one broker. */
+final class TailRepair {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final int STEP_BYTES = 1 << 20;
+
+    private final Peers peers;
+    private final SegmentId segment;
+    private final Evidence evidence;
+
+    TailRepair(Peers peers, SegmentId segment, Evidence evidence) {
+        this.peers = peers;
+        this.segment = segment;
+        this.evidence = evidence;
+    }
+
+    /** Fails in a passing way if a broker does. What was copied by then stays, so the next attempt has less to do. */
+    CompletableFuture<Done> run() {
+        CompletableFuture<Done> repaired = Done.now();
+        for (Holder source : evidence.answers().keySet()) {
+            for (Ranges.Span span : evidence.onlyOn(source).spans()) {
+                repaired = repaired.thenCompose(done -> copy(source, span.from(), span.to()));
+            }
+        }
+        return repaired;
+    }
+
+    private CompletableFuture<Done> copy(Holder source, long from, long to) {
+        CompletableFuture<Done> copied = new CompletableFuture<>();
+        step(source, from, to, copied);
+        return copied;
+    }
+
+    private void step(Holder source, long from, long to, CompletableFuture<Done> copied) {
+        if (from >= to) {
+            copied.complete(Done.DONE);
+            return;
+        }
+        peers.loop()
+                .when(
+                        CopyReader.read(peers, List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))
+                                .thenCompose(blocks -> storeElsewhere(source, blocks)
+                                        .thenApply(done -> blocks.getLast().nextOffset())),
+                        next -> step(source, next, to, copied),
+                        copied::completeExceptionally);
+    }
+
+    /** Offers the blocks to both other brokers, and is content with the first. */
+    private CompletableFuture<Done> storeElsewhere(Holder source, List<Block> blocks) {
+        RepairBlocks request = new RepairBlocks(Block.join(blocks));
+        List<Holder> targets = evidence.holders().stream()
+                .filter(holder -> !holder.equals(source))
+                .toList();
+        List<String> excuses = new ArrayList<>();
+        CompletableFuture<Done> stored = new CompletableFuture<>();
+        for (Holder target : targets) {
+            peers.loop().when(peers.call(target.name(), request, TIMEOUT), stored::complete, failure -> {
+                excuses.add(target.name() + " (" + failure.getMessage() + ")");
+                if (excuses.size() == targets.size()) {
+                    stored.completeExceptionally(Failure.unknown(
+                            "segment " + segment + " waits for a second copy on " + String.join(" or ", excuses)));
+                }
+            });
+        }
+        return stored;
+    }
+}

@@ -1,0 +1,113 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A broker's disk: any set of blocks of any segments, written in any order, and freed when their segments die. */
+public final class BlockStore {
+    private static final Duration TEND_EVERY = Duration.ofMillis(250);
+
+    private final StoreTuning tuning;
+    private final Catalog catalog;
+    private final Space space;
+    private final Journal journal;
+    private final Reads reads;
+
+    private record Folder(List<Startup.Found> files, long freeBytes) {}
+
+    private BlockStore(Loop loop, Disk disk, StoreTuning tuning, Predicate<SegmentId> dead, Folder folder) {
+        this.tuning = tuning;
+        this.catalog = new Catalog(loop);
+        this.space = new Space(loop, disk, catalog, tuning);
+        this.journal = new Journal(loop, disk, catalog, space, tuning);
+        this.reads = new Reads(loop, disk, catalog, tuning);
+        space.measured(folder.freeBytes());
+        for (Startup.Found found : folder.files()) {
+            DataFile file = catalog.add(found.index(), found.sizeBytes());
+            switch (found.state()) {
+                case SOUND -> {}
+                case TORN -> file.damaged = true; // Rewritten like any other, but no cause for alarm.
+                case DAMAGED -> catalog.markDamaged(file);
+            }
+        }
+        Regrouper regrouper = new Regrouper(loop, disk, catalog, space, tuning);
+        new Scrubber(loop, disk, catalog, tuning).start();
+        loop.every(TEND_EVERY, () -> {
+            catalog.dropSegments(dead);
+            journal.tend();
+            space.tend();
+            regrouper.tend();
+        });
+    }
+
+    /** Opens whatever the folder holds. Only {@code dead} ever causes a block to be deleted. */
+    public static CompletableFuture<BlockStore> open(
+            Loop loop, Disk disk, StoreTuning tuning, Predicate<SegmentId> dead) {
+        return loop.worker("startup")
+                .run(() -> new Folder(new Startup(disk, tuning.ioBytes()).load(), disk.freeBytes()))
+                .thenApply(folder -> new BlockStore(loop, disk, tuning, dead, folder));
+    }
+
+    /**
+     * Throws a {@link Failure} of kind {@code OVERLOADED} unless a write may be queued now. An urgent one has a larger
+     * queue, and may use the disk's reserve.
+     */
+    public void requireRoom(boolean urgent) {
+        if (space.isFull() && !urgent) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the broker's disk is full");
+        }
+        if (journal.queuedBytes() >= (urgent ? 2L : 1L) * tuning.queueBytes()) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the broker's disk is behind");
+        }
+    }
+
+    /** Completes once these blocks, which {@code joined} consists of, are synced, and after every earlier write. */
+    public CompletableFuture<Done> write(byte[] joined, List<Block> blocks) {
+        return journal.write(joined, blocks);
+    }
+
+    /** Gives consecutive, checked blocks, joined, from the one that covers {@code offset}; or fails as unknown. */
+    public CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes) {
+        return reads.read(segment, offset, limit, maxBytes);
+    }
+
+    /** The offsets that are synced, and not known to be damaged. */
+    public Ranges held(SegmentId segment) {
+        return catalog.held(segment);
+    }
+
+    /** The offsets that this run has held and lost to damage. */
+    public Ranges damaged(SegmentId segment) {
+        return catalog.damaged(segment);
+    }
+
+    public Ranges missingBelow(SegmentId segment, long length) {
+        return catalog.missingBelow(segment, length);
+    }
+
+    public boolean isFull() {
+        return space.isFull();
+    }
+
+    public Map<String, Long> figures() {
+        Map<String, Long> figures = new TreeMap<>();
+        figures.put(
+                "stored_bytes",
+                catalog.files().values().stream()
+                        .mapToLong(file -> file.sizeBytes)
+                        .sum());
+        figures.put("journal_commits", journal.commits());
+        figures.put("damaged_files_found", catalog.damageFound());
+        return figures;
+    }
+}

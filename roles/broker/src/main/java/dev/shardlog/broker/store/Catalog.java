@@ -1,0 +1,143 @@
+package dev.shardlog.broker.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Which synced blocks lie in which files. It keeps an entry for each extent, and nothing for each block. */
+final class Catalog {
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+    /** What is held of one segment. */
+    private static final class Holding {
+        final List<Extent> extents = new ArrayList<>(2);
+
+        /** Outlives the extents that it was found in, so that damage never turns into "absent". */
+        Ranges damaged = Ranges.NONE;
+
+        /** Everything below this is held. It saves adding up the extents of old segments again and again. */
+        long wholeBelow;
+    }
+
+    private final Loop loop;
+    private final NavigableMap<Long, DataFile> files = new TreeMap<>();
+    private final Map<SegmentId, Holding> holdings = new LinkedHashMap<>();
+    private long damageFound;
+
+    Catalog(Loop loop) {
+        this.loop = loop;
+    }
+
+    NavigableMap<Long, DataFile> files() {
+        return files;
+    }
+
+    DataFile file(long id) {
+        return requireNonNull(files.get(id));
+    }
+
+    DataFile add(FileIndex index, long sizeBytes) {
+        DataFile file = new DataFile(index.id(), loop.nowNs());
+        file.sizeBytes = sizeBytes;
+        file.framesEnd = index.framesEnd();
+        file.grouped = index.grouped();
+        files.put(file.id, file);
+        index.extents().forEach(this::add);
+        return file;
+    }
+
+    void add(Extent extent) {
+        file(extent.file).extents.add(extent);
+        holdings.computeIfAbsent(extent.segment, id -> new Holding()).extents.add(extent);
+    }
+
+    /** Forgets a file's extents, once all that is left of them lies in another file. */
+    void empty(DataFile file) {
+        file.extents.forEach(
+                extent -> requireNonNull(holdings.get(extent.segment)).extents.remove(extent));
+        file.extents.clear();
+    }
+
+    void dropSegments(Predicate<SegmentId> dead) {
+        holdings.entrySet().removeIf(entry -> {
+            if (!dead.test(entry.getKey())) {
+                return false;
+            }
+            for (Extent extent : entry.getValue().extents) {
+                DataFile file = file(extent.file);
+                file.extents.remove(extent);
+                file.deadBytes += extent.blockBytes;
+                file.shrunkNs = loop.nowNs();
+            }
+            return true;
+        });
+    }
+
+    void markDamaged(DataFile file) {
+        if (!file.damaged) {
+            LOG.warn(
+                    "{} fails a checksum; it will be rewritten, and mended from other brokers",
+                    DataFile.nameOf(file.id));
+            file.damaged = true;
+            damageFound++;
+        }
+    }
+
+    void markDamaged(Gather.Damage damage) {
+        Extent seen = damage.extent();
+        markDamaged(file(seen.file));
+        Holding holding = holdings.get(seen.segment);
+        if (holding != null) {
+            holding.damaged = holding.damaged.plus(damage.offsets());
+            holding.wholeBelow = 0;
+            for (Extent extent : holding.extents) {
+                if (extent.file == seen.file && extent.from == seen.from) {
+                    extent.damaged = extent.damaged.plus(damage.offsets());
+                }
+            }
+        }
+    }
+
+    long damageFound() {
+        return damageFound;
+    }
+
+    List<Extent> extents(SegmentId segment) {
+        Holding holding = holdings.get(segment);
+        return holding == null ? List.of() : holding.extents;
+    }
+
+    Ranges held(SegmentId segment) {
+        return new Ranges(extents(segment).stream()
+                .flatMap(extent -> extent.intact().spans().stream())
+                .toList());
+    }
+
+    Ranges damaged(SegmentId segment) {
+        Holding holding = holdings.get(segment);
+        return holding == null || holding.damaged.isEmpty() ? Ranges.NONE : holding.damaged.minus(held(segment));
+    }
+
+    Ranges missingBelow(SegmentId segment, long length) {
+        Holding holding = holdings.get(segment);
+        if (holding == null) {
+            return Ranges.of(0, length);
+        }
+        if (holding.wholeBelow >= length) {
+            return Ranges.NONE;
+        }
+        Ranges held = held(segment);
+        holding.wholeBelow = held.reachFrom(0);
+        return Ranges.of(0, length).minus(held);
+    }
+}

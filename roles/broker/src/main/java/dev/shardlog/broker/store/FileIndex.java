@@ -1,0 +1,132 @@
+package dev.shardlog.broker.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a closed data file holds, and the layout that says so.
+ *
+ * <pre>
+ * file     | header page | {@link Frames} ... | a run list for each extent ... | summary |
+ * header   | crc 4 | magic 4 | version 4 | file id 8 | end of frames 4 | summary's position 4 | extents 4 | grouped 1 |
+ * run list | crc 4 | the runs of an {@link Extent} ... |
+ * summary  | crc 4 | for each extent: shard 4, epoch 4, number 4, from 8, to 8, bytes 4, runs 4, list's position 4 |
+ * </pre>
+ *
+ * The header names no summary until the summary is synced. A file without a sound header and summary is scanned.
+ *
+ * @param grouped whether the blocks lie in segment order
+ */
+record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) {
+    private static final int MAGIC = 0x534C424B; // "SLBK"
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 33;
+    private static final int EXTENT_BYTES = 40;
+
+    /** Marks a file as begun, without syncing. */
+    static void begin(PageWriter out, Disk.File file, long id) throws IOException {
+        new FileIndex(id, 0, false, List.of()).writeHeader(out, file, 0);
+    }
+
+    /** Returns null unless the file was closed and its header and summary are undamaged. */
+    static @Nullable FileIndex read(PageReader in, Disk.File file, long id) throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(in.read(file, 0, HEADER_BYTES, 0)).position(Checksums.BYTES);
+        if (!Checksums.holds(header.array()) || header.getInt() != MAGIC) {
+            return null;
+        }
+        int version = header.getInt();
+        if (version != VERSION) {
+            throw new IOException(
+                    DataFile.nameOf(id) + " has format " + version + ", and this release reads " + VERSION);
+        }
+        boolean ours = header.getLong() == id;
+        int framesEnd = header.getInt();
+        int summaryAt = header.getInt();
+        int count = header.getInt();
+        long summaryBytes = Checksums.BYTES + (long) count * EXTENT_BYTES;
+        if (!ours || summaryAt == 0 || summaryAt + summaryBytes > file.size()) {
+            return null;
+        }
+        ByteBuffer summary =
+                ByteBuffer.wrap(in.read(file, summaryAt, (int) summaryBytes, 0)).position(Checksums.BYTES);
+        if (!Checksums.holds(summary.array())) {
+            return null;
+        }
+        List<Extent> extents = new ArrayList<>(count);
+        while (summary.hasRemaining()) {
+            SegmentId segment = new SegmentId(summary.getInt(), summary.getInt(), summary.getInt());
+            Extent extent = new Extent(id, segment, summary.getLong());
+            extent.to = summary.getLong();
+            extent.blockBytes = summary.getInt();
+            extent.runCount = summary.getInt();
+            extent.movedToDisk(summary.getInt());
+            extents.add(extent);
+        }
+        return new FileIndex(id, framesEnd, header.get() != 0, extents);
+    }
+
+    /** Returns an extent's runs, or null if their list is damaged. */
+    static byte @Nullable [] runsOf(PageReader in, Disk.File file, Extent extent) throws IOException {
+        if (extent.runs != null) {
+            return extent.runs;
+        }
+        byte[] list = in.read(file, extent.indexAt, listBytes(extent), 0);
+        return Checksums.holds(list) ? Arrays.copyOfRange(list, Checksums.BYTES, list.length) : null;
+    }
+
+    /** Closes a file durably. It only reads the extents: their owner calls {@link #releaseRuns} afterwards. */
+    void write(PageWriter out, Disk.File file) throws IOException {
+        ByteBuffer summary = ByteBuffer.allocate(Checksums.BYTES + extents.size() * EXTENT_BYTES)
+                .position(Checksums.BYTES);
+        out.start(file, framesEnd);
+        for (Extent extent : extents) {
+            SegmentId segment = extent.segment;
+            summary.putInt(segment.shard()).putInt(segment.epoch()).putInt(segment.number());
+            summary.putLong(extent.from).putLong(extent.to);
+            summary.putInt(extent.blockBytes).putInt(extent.runCount).putInt(out.position());
+            byte[] list = new byte[listBytes(extent)];
+            System.arraycopy(requireNonNull(extent.runs), 0, list, Checksums.BYTES, list.length - Checksums.BYTES);
+            out.put(Checksums.stamp(list));
+        }
+        int summaryAt = out.position();
+        out.put(Checksums.stamp(summary.array()));
+        int end = out.finish();
+        // Freeing space can stall other syncs, so a recycled file keeps a small excess.
+        if (file.size() > end + end / 8L) {
+            file.truncate(end);
+        }
+        file.sync();
+        writeHeader(out, file, summaryAt);
+        file.sync();
+    }
+
+    /** Points the extents at the lists that {@link #write} stored. */
+    void releaseRuns() {
+        int position = framesEnd;
+        for (Extent extent : extents) {
+            extent.movedToDisk(position);
+            position += listBytes(extent);
+        }
+    }
+
+    private static int listBytes(Extent extent) {
+        return Checksums.BYTES + extent.runCount * Extent.RUN_BYTES;
+    }
+
+    private void writeHeader(PageWriter out, Disk.File file, int summaryAt) throws IOException {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).position(Checksums.BYTES);
+        header.putInt(MAGIC).putInt(VERSION).putLong(id);
+        header.putInt(framesEnd).putInt(summaryAt).putInt(extents.size()).put((byte) (grouped ? 1 : 0));
+        out.start(file, 0);
+        out.put(Checksums.stamp(header.array()));
+        out.finish();
+    }
+}

@@ -1,0 +1,202 @@
+package dev.shardlog.broker.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Group-commits the blocks of all segments to one file at a time, and enters them in the catalog once synced. */
+final class Journal {
+    /** Bounds a commit, so that a backlog is confirmed step by step, and a scan needs little memory. */
+    private static final int FRAME_BYTES = 8 << 20;
+
+    private record Entry(byte[] joined, List<Block> blocks, CompletableFuture<Done> synced) {}
+
+    private record Current(DataFile file, Disk.File handle, ExtentBuilder extents) {}
+
+    private record Opened(Disk.File handle, long sizeBytes) {}
+
+    private final Loop loop;
+    private final Disk disk;
+    private final Catalog catalog;
+    private final Space space;
+    private final StoreTuning tuning;
+    private final Worker committer;
+    private final PageWriter commitOut;
+    private final Worker closer;
+    private final PageWriter closeOut;
+    private final Trigger commit;
+    private final Deque<Entry> queue = new ArrayDeque<>();
+    private @Nullable Current current;
+    private long queuedBytes;
+    private boolean busy;
+    private long commits;
+
+    Journal(Loop loop, Disk disk, Catalog catalog, Space space, StoreTuning tuning) {
+        this.loop = loop;
+        this.disk = disk;
+        this.catalog = catalog;
+        this.space = space;
+        this.tuning = tuning;
+        this.committer = loop.worker("journal");
+        this.commitOut = new PageWriter(tuning.ioBytes());
+        this.closer = loop.worker("journal-close");
+        this.closeOut = new PageWriter(tuning.ioBytes());
+        this.commit = new Trigger(loop, tuning.commitGap(), this::commit);
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    long commits() {
+        return commits;
+    }
+
+    CompletableFuture<Done> write(byte[] joined, List<Block> blocks) {
+        Entry entry = new Entry(joined, blocks, new CompletableFuture<>());
+        queue.add(entry);
+        queuedBytes += cost(entry);
+        proceed();
+        return entry.synced();
+    }
+
+    /** Closes the file early if that lets space be freed or damage be mended. */
+    void tend() {
+        if (current != null && !busy) {
+            closeIfDue(current);
+        }
+    }
+
+    /** Even an empty entry takes room, so that the queue is bounded in length too. */
+    private static int cost(Entry entry) {
+        return entry.joined().length + 128;
+    }
+
+    private void proceed() {
+        if (!busy && !queue.isEmpty()) {
+            commit.request();
+        }
+    }
+
+    private void commit() {
+        List<Entry> batch = new ArrayList<>();
+        int bytes = 0;
+        while (!queue.isEmpty() && bytes < FRAME_BYTES) {
+            bytes += queue.element().joined().length;
+            batch.add(queue.remove());
+        }
+        busy = true;
+        CompletableFuture<Done> synced = bytes == 0 ? Done.now() : file().thenCompose(to -> writeFrame(to, batch));
+        loop.when(synced, done -> finish(batch, answer -> answer.complete(done)), diskFull -> {
+            space.ranOut();
+            finish(batch, answer -> answer.completeExceptionally(diskFull));
+        });
+    }
+
+    private void finish(List<Entry> batch, Consumer<CompletableFuture<Done>> tell) {
+        for (Entry entry : batch) {
+            queuedBytes -= cost(entry);
+            tell.accept(entry.synced());
+        }
+        busy = false;
+        tend();
+        proceed();
+    }
+
+    private CompletableFuture<Done> writeFrame(Current to, List<Entry> batch) {
+        DataFile file = to.file();
+        long id = file.id;
+        int position = file.framesEnd;
+        List<byte[]> parts = batch.stream().map(Entry::joined).toList();
+        return committer
+                .run(() -> {
+                    int next = Frames.write(commitOut, to.handle(), id, position, parts);
+                    to.handle().sync();
+                    return next;
+                })
+                .thenApply(next -> {
+                    int at = position + Frames.HEADER_BYTES;
+                    for (Entry entry : batch) {
+                        for (Block block : entry.blocks()) {
+                            to.extents().add(block, at);
+                            at += block.size();
+                        }
+                    }
+                    commits++;
+                    file.framesEnd = next;
+                    space.grow(file, Math.max(file.sizeBytes, next));
+                    return Done.DONE;
+                });
+    }
+
+    /** Files are opened on demand, so an idle broker can free all of its space. */
+    private CompletableFuture<Current> file() {
+        if (current != null) {
+            return completedFuture(current);
+        }
+        long id = loop.random().nextLong();
+        String spare = space.takeSpare();
+        return committer.run(() -> open(id, spare)).thenApply(opened -> {
+            DataFile file = catalog.add(new FileIndex(id, Frames.FIRST_AT, false, List.of()), opened.sizeBytes());
+            file.open = true;
+            current = new Current(file, opened.handle(), new ExtentBuilder(id, catalog::add));
+            return current;
+        });
+    }
+
+    private Opened open(long id, @Nullable String spare) throws IOException {
+        String name = DataFile.nameOf(id);
+        if (spare != null) {
+            disk.rename(spare, name);
+        }
+        Disk.File handle = disk.openDirect(name);
+        try {
+            disk.syncFolder();
+            FileIndex.begin(commitOut, handle, id);
+        } catch (Failure diskFull) {
+            handle.close();
+            disk.delete(name);
+            throw diskFull;
+        }
+        return new Opened(handle, handle.size());
+    }
+
+    private void closeIfDue(Current closing) {
+        DataFile file = closing.file();
+        boolean holdsSpace = loop.hasElapsed(file.bornNs, tuning.settle())
+                && (file.isWasteful() || file.extents.isEmpty() || file.sizeBytes > 2L * file.framesEnd);
+        if (file.framesEnd < tuning.fileBytes() && !file.damaged && !holdsSpace) {
+            return;
+        }
+        current = null;
+        FileIndex index = new FileIndex(file.id, file.framesEnd, false, List.copyOf(file.extents));
+        CompletableFuture<Long> closed = closer.run(() -> {
+            try (Disk.File handle = closing.handle()) {
+                index.write(closeOut, handle);
+                return handle.size();
+            }
+        });
+        loop.when(
+                closed,
+                sizeBytes -> {
+                    index.releaseRuns();
+                    space.grow(file, sizeBytes);
+                    file.open = false;
+                },
+                diskFull -> file.open = false);
+    }
+}

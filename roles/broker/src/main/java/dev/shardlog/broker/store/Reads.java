@@ -1,0 +1,154 @@
+package dev.shardlog.broker.store;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves reads on workers of their own. Reads that wait together are gathered together. */
+final class Reads {
+    private static final int LANES = 4;
+    private static final int MAX_WAITING = 4096;
+    private static final int MAX_READ_BYTES = 4 << 20;
+    private static final int BATCH_BYTES = 8 << 20;
+    private static final int MAX_EXTENTS = 32;
+
+    private record Read(SegmentId segment, long offset, long limit, int maxBytes, CompletableFuture<byte[]> answer) {}
+
+    private record Lane(Worker worker, Gather gather) {}
+
+    private record Answer(byte[] joined, List<Gather.Damage> damage) {}
+
+    private final Loop loop;
+    private final Catalog catalog;
+    private final Deque<Lane> idle = new ArrayDeque<>();
+    private final Deque<Read> waiting = new ArrayDeque<>();
+    private final Trigger dispatch;
+
+    Reads(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
+        this.loop = loop;
+        this.catalog = catalog;
+        this.dispatch = new Trigger(loop, Duration.ZERO, this::dispatch);
+        for (int lane = 0; lane < LANES; lane++) {
+            idle.add(new Lane(loop.worker("read-" + lane), new Gather(disk, tuning.ioBytes())));
+        }
+    }
+
+    CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes) {
+        if (waiting.size() >= MAX_WAITING) {
+            return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many reads are waiting"));
+        }
+        Read read =
+                new Read(segment, offset, limit, Math.clamp(maxBytes, 1, MAX_READ_BYTES), new CompletableFuture<>());
+        waiting.add(read);
+        dispatch.request();
+        return read.answer();
+    }
+
+    private void dispatch() {
+        while (!idle.isEmpty() && !waiting.isEmpty()) {
+            List<Read> reads = new ArrayList<>();
+            List<Gather.Job> jobs = new ArrayList<>();
+            int share = Math.ceilDiv(waiting.size(), idle.size());
+            for (int bytes = 0; !waiting.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
+                Read read = waiting.remove();
+                reads.add(read);
+                jobs.add(plan(read));
+                bytes += read.maxBytes();
+            }
+            start(idle.remove(), reads, jobs);
+        }
+    }
+
+    /** Follows the segment from extent to extent, until there is surely enough or a block is missing. */
+    private Gather.Job plan(Read read) {
+        List<Gather.Want> wants = new ArrayList<>();
+        long offset = read.offset();
+        long bytes = 0;
+        while (offset < read.limit() && bytes < read.maxBytes() && wants.size() < MAX_EXTENTS) {
+            Extent extent = covering(read.segment(), offset);
+            if (extent == null) {
+                break;
+            }
+            long to = Math.min(read.limit(), extent.intact().reachFrom(offset));
+            wants.add(new Gather.Want(extent.snapshot(), offset, to, catalog.file(extent.file).open));
+            bytes += extent.from == offset ? extent.blockBytes : 0;
+            offset = to;
+        }
+        return new Gather.Job(wants, read.maxBytes());
+    }
+
+    private @Nullable Extent covering(SegmentId segment, long offset) {
+        for (Extent extent : catalog.extents(segment).reversed()) {
+            if (extent.from <= offset && offset < extent.to && !extent.damaged.contains(offset)) {
+                return extent;
+            }
+        }
+        return null;
+    }
+
+    private void start(Lane lane, List<Read> reads, List<Gather.Job> jobs) {
+        List<DataFile> pinned = jobs.stream()
+                .flatMap(job -> job.wants().stream())
+                .map(want -> catalog.file(want.extent().file))
+                .toList();
+        pinned.forEach(file -> file.pins++);
+        CompletableFuture<List<Answer>> gathered = lane.worker().run(() -> {
+            List<Gather.Result> results = lane.gather().run(jobs);
+            return IntStream.range(0, reads.size())
+                    .mapToObj(index -> answer(reads.get(index), results.get(index)))
+                    .toList();
+        });
+        loop.when(
+                gathered,
+                answers -> {
+                    answers.forEach(answer -> answer.damage().forEach(catalog::markDamaged));
+                    pinned.forEach(file -> file.pins--);
+                    idle.addFirst(lane);
+                    for (int index = 0; index < reads.size(); index++) {
+                        deliver(reads.get(index), answers.get(index).joined());
+                    }
+                    dispatch.request();
+                },
+                loop::fail);
+    }
+
+    /** Keeps the blocks up to the first hole, so that damage is never skipped. */
+    private static Answer answer(Read read, Gather.Result result) {
+        long offset = read.offset();
+        int bytes = 0;
+        int count = 0;
+        for (Block block : result.blocks()) {
+            if (block.offset() > offset || bytes >= read.maxBytes()) {
+                break;
+            }
+            offset = block.nextOffset();
+            bytes += block.size();
+            count++;
+        }
+        return new Answer(Block.join(result.blocks().subList(0, count)), result.damage());
+    }
+
+    private static void deliver(Read read, byte[] joined) {
+        if (joined.length > 0) {
+            read.answer().complete(joined);
+        } else {
+            read.answer()
+                    .completeExceptionally(Failure.unknown(
+                            "no sound copy of offset " + read.offset() + " of segment " + read.segment()));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the disk's free space, and frees the files that hold nothing. Such a file waits a little as a spare, because
+ * overwriting one is faster than growing a new one, and deleting one can stall every sync on the disk.
+ */
+final class Space {
+    private final Loop loop;
+    private final Disk disk;
+    private final Catalog catalog;
+    private final StoreTuning tuning;
+    private final Worker worker;
+    private long freeBytes;
+    private boolean full;
+    private boolean busy;
+
+    Space(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
+        this.loop = loop;
+        this.disk = disk;
+        this.catalog = catalog;
+        this.tuning = tuning;
+        this.worker = loop.worker("space");
+    }
+
+    boolean isFull() {
+        return full;
+    }
+
+    /** Takes a measurement. Leaving the full state needs a margin, so that it does not flap. */
+    void measured(long bytes) {
+        freeBytes = bytes;
+        full = freeBytes < tuning.reserveBytes() + (full ? tuning.reserveBytes() / 4 : 0);
+    }
+
+    void grow(DataFile file, long sizeBytes) {
+        measured(freeBytes - (sizeBytes - file.sizeBytes));
+        file.sizeBytes = sizeBytes;
+    }
+
+    void ranOut() {
+        measured(0);
+    }
+
+    /** Hands over the name of the oldest spare, if there is one. */
+    @Nullable
+    String takeSpare() {
+        return catalog.files().values().stream()
+                .filter(this::isSpare)
+                .min(Comparator.comparingLong(file -> file.shrunkNs))
+                .map(this::forget)
+                .orElse(null);
+    }
+
+    void tend() {
+        if (busy) {
+            return;
+        }
+        List<DataFile> unwanted = catalog.files().values().stream()
+                .filter(file ->
+                        isSpare(file) ? full || loop.hasElapsed(file.shrunkNs, tuning.settle()) : file.isUnused())
+                .toList();
+        List<String> names = unwanted.stream().map(this::forget).toList();
+        busy = true;
+        CompletableFuture<Long> measurement = worker.run(() -> {
+            for (String name : names) {
+                disk.delete(name);
+            }
+            return disk.freeBytes();
+        });
+        loop.when(
+                measurement,
+                bytes -> {
+                    busy = false;
+                    measured(bytes);
+                },
+                failure -> busy = false);
+    }
+
+    private boolean isSpare(DataFile file) {
+        return file.isUnused() && !file.damaged && file.sizeBytes >= tuning.fileBytes() / 2;
+    }
+
+    private String forget(DataFile file) {
+        catalog.files().remove(file.id);
+        return DataFile.nameOf(file.id);
+    }
+}

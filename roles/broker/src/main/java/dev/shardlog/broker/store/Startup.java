@@ -1,0 +1,81 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+
+/** Learns what a folder holds. It reads only the summaries of closed files, and scans and closes the others. */
+final class Startup {
+    /** How a file was found. */
+    enum State {
+        SOUND,
+        /** Only its last frame is incomplete, as a crash in mid-write leaves it. */
+        TORN,
+        /** A frame that was synced is bad, since a later one was begun. */
+        DAMAGED
+    }
+
+    record Found(FileIndex index, long sizeBytes, State state) {}
+
+    private final Disk disk;
+    private final PageReader in;
+    private final PageWriter out;
+
+    Startup(Disk disk, int ioBytes) {
+        this.disk = disk;
+        this.in = new PageReader(ioBytes);
+        this.out = new PageWriter(ioBytes);
+    }
+
+    List<Found> load() throws IOException {
+        List<Found> found = new ArrayList<>();
+        for (String name : disk.list()) {
+            Matcher parts = DataFile.NAME.matcher(name);
+            if (!parts.matches()) {
+                continue;
+            }
+            if (parts.group(2) != null) {
+                disk.delete(name);
+                continue;
+            }
+            long id = HexFormat.fromHexDigitsToLong(parts.group(1));
+            try (Disk.File file = disk.open(name)) {
+                FileIndex index = FileIndex.read(in, file, id);
+                found.add(index == null ? scan(file, id) : new Found(index, file.size(), State.SOUND));
+            }
+        }
+        disk.syncFolder();
+        return found;
+    }
+
+    private Found scan(Disk.File file, long id) throws IOException {
+        // After a crash of the process alone, blocks can be read that are not on the disk yet.
+        file.sync();
+        List<Extent> extents = new ArrayList<>();
+        ExtentBuilder builder = new ExtentBuilder(id, extents::add);
+        int size = Math.toIntExact(file.size());
+        int framesEnd = Frames.FIRST_AT;
+        State state = State.SOUND;
+        for (int position = framesEnd; position < size; ) {
+            Frames.Scanned frame = Frames.scan(in, file, id, position, size, builder::add);
+            if (frame.found()) {
+                boolean followsBad = state != State.SOUND || position != framesEnd;
+                state = followsBad ? State.DAMAGED : frame.whole() ? State.SOUND : State.TORN;
+                framesEnd = frame.next();
+            }
+            position = frame.next();
+        }
+        FileIndex index = new FileIndex(id, framesEnd, false, extents);
+        try {
+            index.write(out, file);
+            index.releaseRuns();
+        } catch (Failure diskFull) {
+            // The runs stay in memory, so a broker with a full disk still starts, serves and frees space.
+        }
+        return new Found(index, file.size(), state);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.shardlog.broker.store;
+
+import java.time.Duration;
+
+/**
+ * Sizes and periods of a broker's storage. None of them carries safety.
+ *
+ * @param fileBytes the size at which a journal file is closed
+ * @param ioBytes the largest single read or write; a multiple of 4,096
+ * @param queueBytes how much may wait for the disk before appends are refused
+ * @param reserveBytes the free space below which appends are refused, kept for repairs and for regrouping
+ * @param commitGap the least time between the starts of two group commits
+ * @param settle how long a file is left alone after a change, in case all of it dies or its space is wanted again
+ * @param regroupAfter the age at which a journal file is rewritten in segment order
+ */
+public record StoreTuning(
+        int fileBytes,
+        int ioBytes,
+        int queueBytes,
+        long reserveBytes,
+        Duration commitGap,
+        Duration settle,
+        Duration regroupAfter,
+        long scrubBytesPerSecond) {
+    public static final StoreTuning DEFAULT = new StoreTuning(
+            128 << 20,
+            1 << 20,
+            64 << 20,
+            256 << 20,
+            Duration.ofMillis(1),
+            Duration.ofSeconds(5),
+            Duration.ofMinutes(2),
+            8 << 20);
+
+    /** Rolls, recycles and regroups files within a short simulation. */
+    public static final StoreTuning SMALL = new StoreTuning(
+            64 << 10,
+            8 << 10,
+            1 << 20,
+            128 << 10,
+            Duration.ofMillis(1),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(3),
+            1 << 20);
+}
