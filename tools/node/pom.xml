@@ -45,6 +45,10 @@
       <artifactId>shardlog-gateway</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-testkit</artifactId>
       <scope>test</scope>

@@ -1,0 +1,98 @@
+package dev.shardlog.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.S3Bucket;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/** One of a node's loops, and what protocol classes on it take from outside. Each part is built on first use. */
+public final class Host {
+    private final Node node;
+    private final Decorator decorator;
+    private final EventLoop eventLoop;
+    private final SocketNetwork sockets;
+    private final Loop loop;
+    private final Network network;
+    private @Nullable MetadataClient metadata;
+    private @Nullable Presence presence;
+    private @Nullable Bucket bucket;
+
+    Host(Node node, EventLoop eventLoop, Decorator decorator) {
+        this.node = node;
+        this.decorator = decorator;
+        this.eventLoop = eventLoop;
+        this.sockets = new SocketNetwork(eventLoop, node.credentials());
+        this.loop = decorator.loop(eventLoop);
+        this.network = decorator.network(loop, sockets);
+    }
+
+    /** Builds something on the loop, where the methods below are called, and waits for it. */
+    public <T> T build(Callable<T> assembly) {
+        return eventLoop.call(assembly);
+    }
+
+    /** For opening servers. Protocol classes take {@link #loop}. */
+    public EventLoop eventLoop() {
+        return eventLoop;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    public MetadataClient metadata() {
+        if (metadata == null) {
+            metadata = new MetadataClient(
+                    loop, network, List.copyOf(node.config().metadata().values()));
+        }
+        return metadata;
+    }
+
+    /** Joins the cluster. Only the main loop does. */
+    public Presence presence() {
+        if (presence == null) {
+            NodeConfig config = node.config();
+            Member self = new Member(
+                    config.name(),
+                    config.role(),
+                    config.zone(),
+                    requireNonNullElse(config.backend(), ""),
+                    config.address(),
+                    config.apiUrl(),
+                    0,
+                    Liveness.UP);
+            presence = new MeteredPresence(loop, new Membership(loop, metadata(), self));
+        }
+        return presence;
+    }
+
+    public Bucket bucket() {
+        if (bucket == null) {
+            NodeConfig config = node.config();
+            bucket = decorator.bucket(
+                    loop, new S3Bucket(loop, config.bucket().with(node.secrets().bucket()), config.cluster()));
+        }
+        return bucket;
+    }
+
+    void listen() {
+        sockets.listen(node.config().listenAddress());
+    }
+}

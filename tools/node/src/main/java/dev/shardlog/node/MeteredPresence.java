@@ -1,0 +1,51 @@
+package dev.shardlog.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Presence;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Adds the process's CPU time to whatever its role reports. */
+final class MeteredPresence implements Presence {
+    private static final Duration PERIOD = Duration.ofMillis(250);
+
+    private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private final Presence presence;
+    private Condition condition = Condition.STARTING;
+    private long cpuMicros;
+
+    MeteredPresence(Loop loop, Presence presence) {
+        this.presence = presence;
+        loop.every(PERIOD, () -> {
+            cpuMicros = system.getProcessCpuTime() / 1000;
+            report(condition);
+        });
+    }
+
+    @Override
+    public String name() {
+        return presence.name();
+    }
+
+    @Override
+    public long incarnation() {
+        return presence.incarnation();
+    }
+
+    @Override
+    public void renew() {
+        presence.renew();
+    }
+
+    @Override
+    public void report(Condition now) {
+        condition = now;
+        Map<String, Long> figures = new TreeMap<>(now.figures());
+        figures.put("cpu_micros", cpuMicros);
+        presence.report(new Condition(now.waitingFor(), figures));
+    }
+}

@@ -1,0 +1,83 @@
+package dev.shardlog.node;
+
+import dev.shardlog.host.Credentials;
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.Secrets;
+import dev.shardlog.node.roles.Roles;
+import dev.shardlog.runtime.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A running node: its configuration, its data folder and its loops. */
+public final class Node implements AutoCloseable {
+    private final NodeConfig config;
+    private final Secrets secrets;
+    private final Credentials credentials;
+    private final Decorator decorator;
+    private final DataFolder data;
+    private final Consumer<Throwable> onFatal;
+    private final List<EventLoop> loops = new ArrayList<>();
+
+    private Node(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
+        this.config = config;
+        this.onFatal = onFatal;
+        this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        this.credentials = Credentials.node(config.cluster(), secrets.secret(), secrets.token());
+        this.decorator = Decorator.NONE;
+        this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
+    }
+
+    /** Returns once the node listens. {@code file} is where the configuration was read. */
+    public static Node start(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
+        Node node = new Node(config, file, onFatal);
+        try {
+            Host main = node.newHost("main");
+            // The port comes first, so that a second copy of a running node stops before it joins in its place.
+            main.listen();
+            Roles.start(node, main);
+            return node;
+        } catch (IOException | RuntimeException failed) {
+            node.close();
+            throw failed;
+        }
+    }
+
+    public NodeConfig config() {
+        return config;
+    }
+
+    public Secrets secrets() {
+        return secrets;
+    }
+
+    public Credentials credentials() {
+        return credentials;
+    }
+
+    public Disk disk() throws IOException {
+        return decorator.disk(data.disk());
+    }
+
+    /** The folder behind {@link #disk}, for a role whose library opens files itself. */
+    public Path folder() {
+        return data.state();
+    }
+
+    /** Starts another loop, with connections of its own. */
+    public Host newHost(String name) {
+        EventLoop loop = new EventLoop(config.name() + "-" + name, onFatal);
+        loops.add(loop);
+        return new Host(this, loop, decorator);
+    }
+
+    /** For a node that shares its process. To the cluster it is a crash. */
+    @Override
+    public void close() throws IOException {
+        loops.forEach(EventLoop::close);
+        data.close();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.shardlog.node;
+
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of a node's process. A local cluster starts it directly, which spares each node the option parser. */
+public final class NodeMain {
+    /** When this property is true, the node stops as soon as its standard input ends. */
+    public static final String ATTACHED = "shardlog.attached";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+    private NodeMain() {}
+
+    public static void main(String[] words) {
+        if (words.length != 4 || !words[0].equals("run") || !words[2].equals("--config")) {
+            halt(Failure.invalid("expected: run ROLE --config FILE"));
+        }
+        run(words[1], Path.of(words[3]));
+    }
+
+    /** Never returns. */
+    public static void run(String role, Path file) {
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
+        try {
+            NodeConfig config = NodeConfig.read(file);
+            if (!config.role().label().equals(role)) {
+                throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
+            }
+            try (Node _ = Node.start(config, file, NodeMain::halt)) {
+                LOG.info("{} of cluster {} listens on {}", config.name(), config.cluster(), config.listenAddress());
+                if (Boolean.getBoolean(ATTACHED)) {
+                    System.in.transferTo(OutputStream.nullOutputStream());
+                    halt(Failure.unknown("the command that started it has ended"));
+                }
+                new CountDownLatch(1).await();
+            }
+        } catch (IOException | InterruptedException | RuntimeException failed) {
+            halt(failed);
+        }
+    }
+
+    /** No hook runs and nothing is flushed: after a broken invariant or a failed fsync, memory cannot be trusted. */
+    private static void halt(Throwable cause) {
+        try {
+            if (cause instanceof Failure expected) {
+                LOG.error("the node stops: {}", expected.getMessage());
+            } else {
+                LOG.error("the node stops: {}", cause.toString(), cause);
+            }
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

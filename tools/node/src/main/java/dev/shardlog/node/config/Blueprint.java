@@ -1,0 +1,187 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.ClusterOptions.BROKERS;
+import static dev.shardlog.node.config.ClusterOptions.OBJECTS;
+import static dev.shardlog.node.config.YamlFiles.check;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.node.DataFolder;
+import dev.shardlog.node.config.NodeConfig.BucketPlace;
+import dev.shardlog.node.roles.Roles;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster that does not exist yet: its id, its secrets and every node's configuration. {@link #create} makes it.
+ *
+ * <pre>
+ * DIR/NODE/node.yaml      the configuration
+ * DIR/NODE/secrets.yaml   for its owner only
+ * DIR/NODE/data/          all of the node's state
+ * </pre>
+ */
+public final class Blueprint {
+    private static final String SECRETS_FILE = "secrets.yaml";
+    private static final String DATA_FOLDER = "data";
+    private static final int ID_BYTES = 8;
+    private static final int LOCAL_ZONES = 3;
+
+    /** Where one node runs. */
+    public record Site(Role role, String host, String zone) {}
+
+    private record Seat(String name, Site site, int port, @Nullable Integer httpPort) {}
+
+    private final ClusterOptions options;
+    private final String id = Secrets.random(ID_BYTES);
+    private final Secrets secrets;
+    private final List<Seat> seats;
+    private final List<NodeConfig> nodes;
+
+    /** The bucket is an outside one, or null for the bundled store. */
+    public Blueprint(ClusterOptions options, List<Site> sites, @Nullable BucketPlace outside) {
+        check(
+                (outside == null) == (options.objectStores() > 0),
+                "object_stores",
+                outside == null ? "must be at least 1 unless 'init' is given a bucket" : "must be 0 beside a 'bucket'");
+        this.options = options;
+        this.secrets = Secrets.generate(outside == null);
+        this.seats = seat(sites, options.port());
+        BucketPlace bucket = outside == null ? bundledBucket(seats) : outside;
+        bucket.with(secrets.bucket());
+        this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
+    }
+
+    /** Puts every node on this machine's loopback interface, in three imagined zones. */
+    public static Blueprint onLoopback(ClusterOptions options) {
+        List<Site> sites = new ArrayList<>();
+        for (Role role : Role.values()) {
+            for (int node = 0; node < options.count(role); node++) {
+                sites.add(new Site(role, "127.0.0.1", "zone-" + (node % LOCAL_ZONES + 1)));
+            }
+        }
+        return new Blueprint(options, sites, null);
+    }
+
+    public List<NodeConfig> nodes() {
+        return nodes;
+    }
+
+    public String token() {
+        return secrets.token();
+    }
+
+    public static Path configFile(Path dir, String node) {
+        return dir.resolve(node).resolve(NodeConfig.FILE_NAME);
+    }
+
+    /** Writes a folder for each node. It never touches one that exists. */
+    public void create(Path dir) throws IOException {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        for (NodeConfig node : nodes) {
+            if (Files.exists(dir.resolve(node.name()))) {
+                throw Failure.conflict(dir.resolve(node.name()) + " exists already; a new cluster needs new folders");
+            }
+            expected.put(node.name(), node.role());
+        }
+        Command.Create first = new Command.Create(
+                new Settings(
+                        id,
+                        options.shards(),
+                        options.replicas(),
+                        options.retentionPeriod().toMillis(),
+                        expected),
+                List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
+                options.backend());
+        for (NodeConfig node : nodes) {
+            Path home = dir.resolve(node.name());
+            try (DataFolder data = DataFolder.claim(home.resolve(DATA_FOLDER), node)) {
+                Roles.create(node, data, first);
+            }
+            PrivateFiles.replace(home.resolve(SECRETS_FILE), YamlFiles.commented(secrets));
+            PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
+        }
+    }
+
+    /** Numbers each role's nodes, and each host's ports: HTTP ones first, so that the first is a writer's API. */
+    private static List<Seat> seat(List<Site> sites, int firstPort) {
+        List<Site> ordered = sites.stream()
+                .sorted(Comparator.comparing((Site site) -> !NodeConfig.servesApi(site.role()))
+                        .thenComparing(Site::role))
+                .toList();
+        Map<String, Integer> httpPorts = new HashMap<>();
+        Map<String, Integer> ports = new HashMap<>();
+        Map<Role, Integer> numbers = new EnumMap<>(Role.class);
+        ordered.stream()
+                .filter(site -> NodeConfig.servesHttp(site.role()))
+                .forEach(site -> ports.merge(site.host(), 1, Integer::sum));
+        List<Seat> seats = new ArrayList<>();
+        for (Site site : ordered) {
+            int port = firstPort - 1 + ports.merge(site.host(), 1, Integer::sum);
+            check(NodeConfig.isPort(port), "port", "leaves too few ports for the nodes");
+            seats.add(new Seat(
+                    site.role().label() + "-" + numbers.merge(site.role(), 1, Integer::sum),
+                    site,
+                    port,
+                    NodeConfig.servesHttp(site.role())
+                            ? firstPort - 1 + httpPorts.merge(site.host(), 1, Integer::sum)
+                            : null));
+        }
+        return seats;
+    }
+
+    private static BucketPlace bundledBucket(List<Seat> seats) {
+        return new BucketPlace(
+                seats.stream()
+                        .filter(seat -> seat.site().role() == Role.OBJECT_STORE)
+                        .map(seat -> NodeConfig.url(seat.site().host(), requireNonNull(seat.httpPort())))
+                        .toList(),
+                "us-east-1",
+                "shardlog");
+    }
+
+    private NodeConfig configure(Seat seat, BucketPlace bucket) {
+        Role role = seat.site().role();
+        boolean store = role == Role.OBJECT_STORE;
+        return new NodeConfig(
+                id,
+                seat.name(),
+                role,
+                seat.site().zone(),
+                seat.site().host(),
+                null,
+                seat.port(),
+                seat.httpPort(),
+                DATA_FOLDER,
+                SECRETS_FILE,
+                addresses(Role.METADATA),
+                NodeConfig.servesBackend(role) ? (role == Role.BROKER ? BROKERS : OBJECTS) : null,
+                bucket,
+                store ? addresses(role) : null,
+                store ? options.objectLatency() : null,
+                options.allowFaults());
+    }
+
+    private NavigableMap<String, Address> addresses(Role role) {
+        NavigableMap<String, Address> addresses = new TreeMap<>();
+        seats.stream()
+                .filter(seat -> seat.site().role() == role)
+                .forEach(seat -> addresses.put(seat.name(), new Address(seat.site().host(), seat.port())));
+        return addresses;
+    }
+}

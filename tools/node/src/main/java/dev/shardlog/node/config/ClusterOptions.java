@@ -1,0 +1,104 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.YAML;
+import static dev.shardlog.node.config.YamlFiles.check;
+
+import dev.shardlog.bucket.Impose;
+import dev.shardlog.cluster.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The options of {@code up}, which are fixed when a cluster is created.
+ *
+ * @param port the first port on each host
+ * @param replicas how many indexers hold each shard, as far as there are that many
+ * @param backend where every shard's log starts
+ * @param retention such as {@code 5s} or {@code 48h}
+ * @param objectLatency {@code local} or {@code s3}
+ */
+public record ClusterOptions(
+        int shards,
+        int port,
+        int metadata,
+        int coordinators,
+        int writers,
+        int brokers,
+        int objectLogs,
+        int objectStores,
+        int indexers,
+        int replicas,
+        String backend,
+        String retention,
+        String objectLatency,
+        boolean allowFaults) {
+    public static final String BROKERS = "brokers";
+    public static final String OBJECTS = "objects";
+
+    private static final int MAX_SHARDS = 4096;
+    private static final int MAX_NODES_OF_A_ROLE = 1000;
+    private static final Pattern PERIOD = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
+
+    public static final ClusterOptions DEFAULT =
+            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 1, 2, 2, BROKERS, "48h", "local", false);
+
+    public ClusterOptions {
+        within("shards", shards, 1, MAX_SHARDS);
+        within("port", port, 1, 65535);
+        check(List.of(1, 3, 5, 7).contains(metadata), "metadata", "must be 1, 3, 5 or 7");
+        within("coordinators", coordinators, 1, MAX_NODES_OF_A_ROLE);
+        within("writers", writers, 1, MAX_NODES_OF_A_ROLE);
+        within("brokers", brokers, 3, MAX_NODES_OF_A_ROLE);
+        within("object_logs", objectLogs, 1, MAX_NODES_OF_A_ROLE);
+        within("object_stores", objectStores, 0, MAX_NODES_OF_A_ROLE);
+        check(objectStores != 2, "object_stores", "must be 1, or at least 3 to keep three copies");
+        within("indexers", indexers, 0, MAX_NODES_OF_A_ROLE);
+        within("replicas", replicas, 1, MAX_NODES_OF_A_ROLE);
+        check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
+        period(retention);
+        Impose.named(objectLatency);
+    }
+
+    /** Changes the options that are named, as in {@code object_logs}. An unknown name is an error. */
+    public ClusterOptions with(Map<String, ?> changes) {
+        ObjectNode tree = YAML.valueToTree(this);
+        return YamlFiles.convert(tree.setAll(YAML.<ObjectNode>valueToTree(changes)), ClusterOptions.class);
+    }
+
+    public int count(Role role) {
+        return switch (role) {
+            case METADATA -> metadata;
+            case COORDINATOR -> coordinators;
+            case WRITER -> writers;
+            case BROKER -> brokers;
+            case OBJECT_LOG -> objectLogs;
+            case OBJECT_STORE -> objectStores;
+            case INDEXER -> indexers;
+        };
+    }
+
+    public Duration retentionPeriod() {
+        return period(retention);
+    }
+
+    private static Duration period(String text) {
+        Matcher parts = PERIOD.matcher(text);
+        check(parts.matches(), "retention", "must be a period such as 5s, 30m, 48h or 7d, not " + text);
+        long count = Long.parseLong(parts.group(1));
+        return switch (parts.group(2)) {
+            case "ms" -> Duration.ofMillis(count);
+            case "s" -> Duration.ofSeconds(count);
+            case "m" -> Duration.ofMinutes(count);
+            case "h" -> Duration.ofHours(count);
+            default -> Duration.ofDays(count);
+        };
+    }
+
+    private static void within(String key, int value, int least, int most) {
+        check(value >= least && value <= most, key, "must be from " + least + " to " + most + ", not " + value);
+    }
+}

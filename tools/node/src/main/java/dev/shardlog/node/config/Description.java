@@ -1,0 +1,53 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.check;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.config.Blueprint.Site;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that {@code init} reads: which machines there are, and what each one runs.
+ *
+ * @param options those of {@code up}, apart from the counts of processes
+ * @param bucket an outside bucket, in place of the bundled store
+ */
+public record Description(
+        @Nullable Map<String, String> options, NodeConfig.@Nullable BucketPlace bucket, List<Machine> hosts) {
+    private static final Map<Role, String> COUNT_KEYS = new TreeMap<>(Map.of(
+            Role.METADATA, "metadata",
+            Role.COORDINATOR, "coordinators",
+            Role.WRITER, "writers",
+            Role.BROKER, "brokers",
+            Role.OBJECT_LOG, "object_logs",
+            Role.OBJECT_STORE, "object_stores",
+            Role.INDEXER, "indexers"));
+
+    /** A machine runs one node for each of its {@code roles}. Without a {@code zone}, it is a zone of its own. */
+    public record Machine(String host, @Nullable String zone, List<Role> roles) {}
+
+    public static Description read(Path file) {
+        return YamlFiles.read(file, Description.class);
+    }
+
+    public Blueprint blueprint() {
+        List<Site> sites = new ArrayList<>();
+        for (Machine machine : hosts) {
+            String zone = requireNonNullElse(machine.zone(), machine.host());
+            machine.roles().forEach(role -> sites.add(new Site(role, machine.host(), zone)));
+        }
+        Map<String, Object> changes = new HashMap<>(requireNonNullElse(options, Map.of()));
+        COUNT_KEYS.forEach((role, key) -> {
+            check(!changes.containsKey(key), "options." + key, "is counted from 'hosts', and cannot be set");
+            changes.put(key, sites.stream().filter(site -> site.role() == role).count());
+        });
+        return new Blueprint(ClusterOptions.DEFAULT.with(changes), sites, bucket);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.check;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.bucket.Impose;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Address;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** One node's configuration file. Its paths are relative to its own folder, so that the folder can be moved. */
+public record NodeConfig(
+        @JsonPropertyDescription("The cluster's id. A node talks only to nodes with the same one.")
+        String cluster,
+
+        @JsonPropertyDescription("The node's name, unique in the cluster.")
+        String name,
+
+        @JsonPropertyDescription("What the node does.") Role role,
+
+        @JsonPropertyDescription("Nodes in one zone may fail together, so copies go to different zones.")
+        String zone,
+
+        @JsonPropertyDescription("The name or IP address at which other nodes and clients reach this one.")
+        String host,
+
+        @JsonPropertyDescription("The interface to listen on, if it is not that of 'host'.") @Nullable
+        String bind,
+
+        @JsonPropertyDescription("The port of the binary protocol.")
+        int port,
+
+        @JsonPropertyDescription("The port of the HTTP API; on an object store, of the S3 API.") @Nullable
+        Integer httpPort,
+
+        @JsonPropertyDescription("The folder that holds all of the node's state.")
+        String data,
+
+        @JsonPropertyDescription("The file of secrets, which only its owner may be able to read.")
+        String secrets,
+
+        @JsonPropertyDescription("Every metadata member, by name.")
+        NavigableMap<String, Address> metadata,
+
+        @JsonPropertyDescription("The backend that this broker or object-log service belongs to.") @Nullable
+        String backend,
+
+        @JsonPropertyDescription("The bucket of the object log and of the indexers' snapshots.")
+        BucketPlace bucket,
+
+        @JsonPropertyDescription("Every process of the bundled object store, by name.") @Nullable
+        NavigableMap<String, Address> objectStores,
+
+        @JsonPropertyDescription("The latency that this object store imposes: local (none) or s3.") @Nullable
+        String objectLatency,
+
+        @JsonPropertyDescription("Lets holders of the nodes' secret inject faults. For test clusters only.")
+        boolean allowFaults) {
+    public static final String FILE_NAME = "node.yaml";
+
+    /** A bucket, without its keys. */
+    public record BucketPlace(List<URI> endpoints, String region, String name) {
+        public BucketConfig with(BucketConfig.@Nullable Keys keys) {
+            return new BucketConfig(endpoints, region, name, keys);
+        }
+    }
+
+    public NodeConfig {
+        check(cluster.matches("[a-z0-9-]{1,64}"), "cluster", "must be up to 64 small letters, digits and dashes");
+        check(name.matches("[a-z0-9-]{1,64}"), "name", "must be up to 64 small letters, digits and dashes");
+        check(!host.isBlank(), "host", "is empty");
+        check(isPort(port), "port", "must be from 1 to 65535");
+        check(!metadata.isEmpty(), "metadata", "lists no member");
+        check(role != Role.METADATA || metadata.containsKey(name), "metadata", "must list this member, " + name);
+        String needed = "is needed by the role " + role.label();
+        check(!servesHttp(role) || httpPort != null, "http_port", needed);
+        check(httpPort == null || isPort(httpPort), "http_port", "must be from 1 to 65535");
+        check(!servesBackend(role) || backend != null, "backend", needed);
+        check(
+                role != Role.OBJECT_STORE || (objectStores != null && objectStores.containsKey(name)),
+                "object_stores",
+                "must list this store, " + name);
+        Impose.named(requireNonNullElse(objectLatency, "local"));
+    }
+
+    public static NodeConfig read(Path file) {
+        return YamlFiles.read(file, NodeConfig.class);
+    }
+
+    /** Where others reach the binary protocol. */
+    public Address address() {
+        return new Address(host, port);
+    }
+
+    public Address listenAddress() {
+        return new Address(requireNonNullElse(bind, host), port);
+    }
+
+    public Address httpListenAddress() {
+        return new Address(listenAddress().host(), requireNonNull(httpPort));
+    }
+
+    /** The base URL of a writer or an indexer; otherwise empty. */
+    public String apiUrl() {
+        return servesApi(role) ? url(host, requireNonNull(httpPort)).toString() : "";
+    }
+
+    public static boolean servesApi(Role role) {
+        return role == Role.WRITER || role == Role.INDEXER;
+    }
+
+    static boolean servesHttp(Role role) {
+        return servesApi(role) || role == Role.OBJECT_STORE;
+    }
+
+    static boolean servesBackend(Role role) {
+        return role == Role.BROKER || role == Role.OBJECT_LOG;
+    }
+
+    static boolean isPort(int port) {
+        return port >= 1 && port <= 65535;
+    }
+
+    static URI url(String host, int port) {
+        return URI.create("http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
+    }
+}

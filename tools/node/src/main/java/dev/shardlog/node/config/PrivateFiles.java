@@ -1,0 +1,29 @@
+package dev.shardlog.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Writes files that only their owner can read. */
+public final class PrivateFiles {
+    private PrivateFiles() {}
+
+    /** A reader sees all of the old text or all of the new. */
+    public static void replace(Path file, String text) throws IOException {
+        // A temporary file is owner-only from its creation.
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".draft");
+        try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            for (ByteBuffer bytes = UTF_8.encode(text); bytes.hasRemaining(); ) {
+                channel.write(bytes);
+            }
+            channel.force(false);
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.check;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The contents of a node's secrets file. They are the same on every node of a cluster. */
+public record Secrets(
+        @JsonPropertyDescription("What nodes prove to each other. Never give it to a client.")
+        String secret,
+
+        @JsonPropertyDescription("What clients prove, and send as their bearer token.")
+        String token,
+
+        @JsonPropertyDescription("The bucket's keys. Without them, credentials are found the usual AWS ways.")
+        BucketConfig.@Nullable Keys bucket) {
+    private static final int MIN_LENGTH = 16;
+    private static final int RANDOM_BYTES = 24;
+
+    public Secrets {
+        String rule = "needs at least " + MIN_LENGTH + " printable ASCII characters, and no spaces";
+        check(secret.matches("\\p{Graph}{" + MIN_LENGTH + ",}"), "secret", rule);
+        check(token.matches("\\p{Graph}{" + MIN_LENGTH + ",}"), "token", rule);
+    }
+
+    /** Refuses a file that others can read or change. */
+    public static Secrets read(Path file) throws IOException {
+        Secrets secrets = YamlFiles.read(file, Secrets.class);
+        if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+            throw Failure.invalid("other users have access to " + file + "; run chmod 600 on it");
+        }
+        return secrets;
+    }
+
+    static Secrets generate(boolean withBucketKeys) {
+        return new Secrets(
+                random(RANDOM_BYTES),
+                random(RANDOM_BYTES),
+                withBucketKeys ? new BucketConfig.Keys("shardlog", random(RANDOM_BYTES)) : null);
+    }
+
+    static String random(int bytes) {
+        byte[] drawn = new byte[bytes];
+        new SecureRandom().nextBytes(drawn);
+        return HexFormat.of().formatHex(drawn);
+    }
+
+    @Override
+    public String toString() {
+        return "secrets";
+    }
+}

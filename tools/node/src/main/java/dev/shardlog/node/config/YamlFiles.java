@@ -1,0 +1,116 @@
+package dev.shardlog.node.config;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.NullRules;
+import java.io.IOException;
+import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** Reads records from YAML strictly, with errors that name the key, and writes them with a comment on each key. */
+final class YamlFiles {
+    static final YAMLMapper YAML = YAMLMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .annotationIntrospector(new NullRules())
+            .changeDefaultPropertyInclusion(rule -> rule.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES, DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+            .build();
+
+    private YamlFiles() {}
+
+    static <T> T read(Path file, Class<T> type) {
+        try {
+            byte[] text = Files.readAllBytes(file);
+            return explained(file + ": ", () -> YAML.readValue(text, type));
+        } catch (NoSuchFileException absent) {
+            throw Failure.invalid("there is no file " + file);
+        } catch (IOException unreadable) {
+            throw Failure.invalid("cannot read " + file + ": " + unreadable.getMessage());
+        }
+    }
+
+    static <T> T convert(JsonNode tree, Class<T> type) {
+        return explained("", () -> YAML.treeToValue(tree, type));
+    }
+
+    static String commented(Record value) {
+        JsonNode tree = YAML.valueToTree(value);
+        StringBuilder text = new StringBuilder();
+        for (RecordComponent component : value.getClass().getRecordComponents()) {
+            String key = PropertyNamingStrategies.SNAKE_CASE.nameForField(null, null, component.getName());
+            if (tree.has(key)) {
+                String meaning = component
+                        .getAccessor()
+                        .getAnnotation(JsonPropertyDescription.class)
+                        .value();
+                text.append("# ").append(meaning).append('\n');
+                text.append(YAML.writeValueAsString(Map.of(key, tree.get(key)))).append('\n');
+            }
+        }
+        return text.toString().stripTrailing() + "\n";
+    }
+
+    static void check(boolean holds, String key, String rule) {
+        if (!holds) {
+            throw Failure.invalid("'" + key + "' " + rule);
+        }
+    }
+
+    private static <T> T explained(String source, Supplier<@Nullable T> reading) {
+        try {
+            T value = reading.get();
+            if (value == null) {
+                throw Failure.invalid(source + "it is empty");
+            }
+            return value;
+        } catch (JacksonException wrong) {
+            throw Failure.invalid(source + explain(wrong));
+        }
+    }
+
+    private static String explain(JacksonException wrong) {
+        String key = wrong.getPath().stream()
+                .map(step -> Objects.requireNonNullElse(step.getPropertyName(), String.valueOf(step.getIndex())))
+                .collect(joining("."));
+        if (wrong.getCause() instanceof Failure refused) {
+            return (key.isEmpty() ? "" : "in '" + key + "': ") + refused.getMessage();
+        }
+        return switch (wrong) {
+            case UnrecognizedPropertyException _ -> "'" + key + "' is not a known key";
+            case InvalidNullException missing ->
+                "'" + (key.isEmpty() ? missing.getPropertyName().getSimpleName() : key) + "' is missing";
+            case InvalidFormatException format -> "'" + key + "' cannot be '" + format.getValue() + "'";
+            // The parser's own message quotes the line, which may hold a secret.
+            case StreamReadException malformed
+            when !malformed.getOriginalMessage().startsWith("Duplicate") ->
+                "line " + malformed.getLocation().getLineNr() + " is not valid YAML, or has a value out of range";
+            case StreamReadException duplicate -> duplicate.getOriginalMessage();
+            default -> key.isEmpty() ? "it holds no keys and values" : "'" + key + "' has the wrong kind of value";
+        };
+    }
+}

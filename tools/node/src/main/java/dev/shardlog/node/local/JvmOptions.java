@@ -1,0 +1,72 @@
+package dev.shardlog.node.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.config.ClusterOptions;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Sizes the JVMs of a cluster that shares one machine. */
+record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) {
+    /** Up to this many cores, the optimising compiler and concurrent collection cost more than they give. */
+    private static final int FEW_CORES = 4;
+
+    private static final long MIN_HEAP_MIB = 256;
+    private static final long MAX_MIB_PER_WEIGHT = 1024;
+
+    static JvmOptions ofThisMachine() {
+        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        return new JvmOptions(system.getAvailableProcessors(), system.getTotalMemorySize(), System.getenv());
+    }
+
+    /** Those from {@code SHARDLOG_NODE_OPTS} and {@code SHARDLOG_ROLE_OPTS} come last, so that they win. */
+    List<String> of(Role role, ClusterOptions cluster) {
+        List<String> chosen = new ArrayList<>(words("SHARDLOG_NODE_OPTS"));
+        chosen.addAll(words("SHARDLOG_" + role.name() + "_OPTS"));
+        List<String> options = new ArrayList<>(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem",
+                "-Xmx" + heapMib(role, cluster) + "m"));
+        options.addAll(words("SHARDLOG_CACHE_OPTS"));
+        boolean small = cores <= FEW_CORES || weight(role) == 1;
+        options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
+        if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.addAll(
+                    small
+                            ? List.of("-XX:+UseSerialGC", "-Xms64m")
+                            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4"));
+        }
+        options.addAll(chosen);
+        return options;
+    }
+
+    /** The heaps together may take half of the machine, and leave the rest to buffers and the page cache. */
+    private long heapMib(Role role, ClusterOptions cluster) {
+        long weights = Arrays.stream(Role.values())
+                .mapToLong(each -> (long) weight(each) * cluster.count(each))
+                .sum();
+        return Math.max(MIN_HEAP_MIB, weight(role) * Math.min(MAX_MIB_PER_WEIGHT, (memoryBytes >> 21) / weights));
+    }
+
+    private static int weight(Role role) {
+        return switch (role) {
+            case METADATA, COORDINATOR -> 1;
+            case BROKER, OBJECT_STORE -> 2;
+            case OBJECT_LOG -> 3;
+            case WRITER -> 4;
+            case INDEXER -> 5;
+        };
+    }
+
+    private List<String> words(String variable) {
+        return Arrays.stream(environment.getOrDefault(variable, "").split("\\s+", -1))
+                .filter(word -> !word.isEmpty())
+                .toList();
+    }
+}

@@ -1,0 +1,238 @@
+package dev.shardlog.node.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.host.Credentials;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.Secrets;
+import dev.shardlog.node.local.Manifest.Entry;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster on this machine's loopback interface, with one process for each node. Its folder is all of its state, so
+ * any process may {@link #open} it. It is thread-safe.
+ */
+public final class LocalCluster {
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration GREEN_WAIT = Duration.ofSeconds(20);
+    private static final Duration TERM_WAIT = Duration.ofSeconds(3);
+    private static final Duration KILL_WAIT = Duration.ofMinutes(1);
+
+    /** How long the nodes that this object starts may run. */
+    public enum Lifetime {
+        UNTIL_DOWN,
+        /** They also stop when this process ends, however it does. */
+        THIS_PROCESS
+    }
+
+    private final Path dir;
+    private final Lifetime lifetime;
+    private final NodeProcesses processes;
+
+    private LocalCluster(Path dir, Lifetime lifetime) throws IOException {
+        this.dir = dir.toRealPath();
+        this.lifetime = lifetime;
+        this.processes = new NodeProcesses(this.dir);
+    }
+
+    public static boolean exists(Path dir) {
+        return Files.exists(Manifest.file(dir));
+    }
+
+    /** Writes a new cluster's folder, unless one of its ports is in use. It starts nothing. */
+    public static LocalCluster create(Path dir, ClusterOptions options, Lifetime lifetime) throws IOException {
+        Blueprint blueprint = Blueprint.onLoopback(options);
+        blueprint.nodes().forEach(NodeProcesses::requireFreePorts);
+        LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), lifetime);
+        try (FileChannel _ = cluster.lock()) {
+            blueprint.create(cluster.dir);
+            List<Entry> nodes = blueprint.nodes().stream()
+                    .map(node -> cluster.entry(node, null))
+                    .toList();
+            new Manifest(Manifest.VERSION, blueprint.token(), options, nodes).write(dir);
+        }
+        return cluster;
+    }
+
+    public static LocalCluster open(Path dir, Lifetime lifetime) throws IOException {
+        Manifest.read(dir);
+        return new LocalCluster(dir, lifetime);
+    }
+
+    /** Read afresh, since other processes may start nodes too. */
+    public Manifest manifest() throws IOException {
+        return Manifest.read(dir);
+    }
+
+    /** The node's process, if it runs or is paused. */
+    public Optional<ProcessHandle> process(String node) throws IOException {
+        return processes.find(manifest().node(node));
+    }
+
+    public Path log(String node) {
+        return processes.log(node);
+    }
+
+    /** The nodes' own credentials, which allow every request. */
+    public Credentials credentials() throws IOException {
+        Path file = Blueprint.configFile(dir, manifest().nodes().getFirst().name());
+        NodeConfig config = NodeConfig.read(file);
+        Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
+        return Credentials.node(config.cluster(), secrets.secret(), secrets.token());
+    }
+
+    /**
+     * Starts whatever is not running, and returns when every shard takes writes and answers queries. It gives the
+     * cluster a little longer to turn green.
+     */
+    public Health up() throws IOException, InterruptedException {
+        Manifest manifest = launch(manifest().nodes().stream().map(Entry::name).toList());
+        long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
+        for (Entry node : manifest.nodes()) {
+            awaitListening(node, deadlineNs);
+        }
+        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
+            long greenByNs = deadlineNs;
+            while (true) {
+                for (Entry node : manifest.nodes()) {
+                    requireRunning(node);
+                }
+                Health health = healthOf(api);
+                long nowNs = System.nanoTime();
+                if (health.status() == Health.Color.RED) {
+                    requireTime(deadlineNs, "the cluster is not ready: " + String.join("; ", health.reasons()));
+                } else if (health.status() == Health.Color.GREEN || nowNs - greenByNs > 0) {
+                    return health;
+                } else if (greenByNs == deadlineNs) {
+                    greenByNs = nowNs + GREEN_WAIT.toNanos();
+                }
+                Thread.sleep(POLL.multipliedBy(2));
+            }
+        }
+    }
+
+    /** Starts one node on whatever its data folder holds, unless it runs, and returns when it listens. */
+    public void start(String node) throws IOException, InterruptedException {
+        awaitListening(launch(List.of(node)).node(node), System.nanoTime() + START_LIMIT.toNanos());
+    }
+
+    /** Kills one node, and returns when its process is gone. */
+    public void kill(String node) throws IOException, InterruptedException {
+        end(List.of(manifest().node(node)), Duration.ZERO);
+    }
+
+    /** Ends every node, paused ones too, and keeps the data. Returns how many were running. */
+    public synchronized int down() throws IOException, InterruptedException {
+        try (FileChannel _ = lock()) {
+            return end(manifest().nodes(), TERM_WAIT);
+        }
+    }
+
+    private synchronized Manifest launch(List<String> names) throws IOException {
+        try (FileChannel _ = lock()) {
+            Manifest manifest = manifest();
+            List<NodeConfig> missing = names.stream()
+                    .map(manifest::node)
+                    .filter(node -> processes.find(node).isEmpty())
+                    .map(node -> NodeConfig.read(Blueprint.configFile(dir, node.name())))
+                    .toList();
+            missing.forEach(NodeProcesses::requireFreePorts);
+            for (NodeConfig node : missing) {
+                long pid = processes.start(manifest.node(node.name()), manifest.options(), lifetime);
+                manifest = manifest.with(entry(node, pid));
+                manifest.write(dir);
+            }
+            return manifest;
+        }
+    }
+
+    private int end(List<Entry> nodes, Duration grace) throws InterruptedException {
+        List<ProcessHandle> running =
+                nodes.stream().flatMap(node -> processes.find(node).stream()).toList();
+        long killAtNs = System.nanoTime() + grace.toNanos();
+        if (grace.isPositive()) {
+            running.forEach(ProcessHandle::destroy);
+        }
+        // A process gives up its command line before its sockets, so the port is the last sign of it.
+        List<Entry> ending = nodes.stream()
+                .filter(node -> running.stream().anyMatch(process -> Long.valueOf(process.pid()).equals(node.pid())))
+                .toList();
+        for (Entry node : ending) {
+            while (processes.find(node).isPresent() || NodeProcesses.listens(node.address())) {
+                if (System.nanoTime() - killAtNs >= 0) {
+                    processes.find(node).ifPresent(ProcessHandle::destroyForcibly);
+                }
+                requireTime(killAtNs + KILL_WAIT.toNanos(), node.name() + " does not stop");
+                Thread.sleep(POLL);
+            }
+        }
+        return running.size();
+    }
+
+    private void awaitListening(Entry node, long deadlineNs) throws IOException, InterruptedException {
+        while (!NodeProcesses.listens(node.address())) {
+            Thread.sleep(POLL);
+            requireRunning(node);
+            requireTime(deadlineNs, node.name() + " does not listen; see " + log(node.name()));
+        }
+    }
+
+    /** A command line reads as empty for an instant while one program replaces another, so it is asked twice. */
+    private void requireRunning(Entry node) throws IOException, InterruptedException {
+        if (processes.find(node).isEmpty()) {
+            Thread.sleep(POLL.multipliedBy(10));
+            if (processes.find(node).isEmpty()) {
+                throw processes.stopped(node.name());
+            }
+        }
+    }
+
+    private static void requireTime(long deadlineNs, String otherwise) {
+        if (System.nanoTime() - deadlineNs > 0) {
+            throw Failure.unknown(otherwise);
+        }
+    }
+
+    private static Health healthOf(HttpApi api) {
+        try {
+            return HttpApi.await(api.health());
+        } catch (Failure failure) {
+            if (!failure.isPassing()) {
+                throw failure;
+            }
+            return new Health(Health.Color.RED, List.of(failure.getMessage()));
+        }
+    }
+
+    private Entry entry(NodeConfig node, @Nullable Long pid) {
+        return new Entry(
+                node.name(),
+                node.role(),
+                pid,
+                dir.resolve(node.name()).resolve(node.data()).toString(),
+                node.address(),
+                node.apiUrl().isEmpty() ? null : URI.create(node.apiUrl()));
+    }
+
+    /** Keeps other commands from starting or stopping nodes, until it is closed. */
+    private FileChannel lock() throws IOException {
+        FileChannel channel = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+        channel.lock();
+        return channel;
+    }
+}

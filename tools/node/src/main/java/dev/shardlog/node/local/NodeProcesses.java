@@ -1,0 +1,117 @@
+package dev.shardlog.node.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.node.NodeMain;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Starts and finds the processes of one local cluster. */
+final class NodeProcesses {
+    private static final int LOG_TAIL_BYTES = 8 << 10;
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    /** Both run the JVM in their own place, so the pid is the JVM's, and out of reach of the terminal's hang-up. */
+    private static final String DETACH = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
+
+    private final Path dir;
+    private final JvmOptions jvm = JvmOptions.ofThisMachine();
+
+    /** An attached node stops when its input closes, which the collection of its {@link Process} would do. */
+    private final List<Process> attached = new CopyOnWriteArrayList<>();
+
+    NodeProcesses(Path dir) {
+        this.dir = dir;
+    }
+
+    long start(Manifest.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
+        boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
+        List<String> command = new ArrayList<>(List.of(
+                DETACH, Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(jvm.of(node.role(), cluster));
+        command.add("-D" + NodeMain.ATTACHED + "=" + attach);
+        command.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()));
+        // The system shows only the first page of a command line, and that must reach the configuration's path.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        if (!attach) {
+            return builder.redirectInput(new File("/dev/null")).start().pid();
+        }
+        Process process = builder.start();
+        attached.add(process);
+        return process.pid();
+    }
+
+    /** A pid may have been reused, so it counts only if its process runs this node's configuration. */
+    Optional<ProcessHandle> find(Manifest.Entry node) {
+        return Optional.ofNullable(node.pid())
+                .flatMap(ProcessHandle::of)
+                .filter(process -> process.info()
+                        .arguments()
+                        .filter(arguments -> List.of(arguments).contains(config(node)))
+                        .isPresent());
+    }
+
+    Path log(String node) {
+        return dir.resolve(node).resolve("node.log");
+    }
+
+    /** Explains a node's end, by the last error in its log. */
+    Failure stopped(String node) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(log(node).toFile(), "r")) {
+            byte[] tail = new byte[(int) Math.min(file.length(), LOG_TAIL_BYTES)];
+            file.seek(file.length() - tail.length);
+            file.readFully(tail);
+            String last = new String(tail, UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce("it printed nothing", (earlier, later) -> later);
+            return Failure.unknown(node + " has stopped; see " + log(node) + ", which ends: " + last);
+        }
+    }
+
+    static boolean listens(Address address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_TIMEOUT_MS);
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+
+    static void requireFreePorts(NodeConfig node) {
+        requireFree(node.listenAddress(), node.name());
+        if (node.httpPort() != null) {
+            requireFree(node.httpListenAddress(), node.name());
+        }
+    }
+
+    private static void requireFree(Address address, String node) {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.setReuseAddress(true);
+            probe.bind(new InetSocketAddress(address.host(), address.port()));
+        } catch (IOException taken) {
+            throw Failure.conflict(node + " cannot listen on port " + address.port() + ": " + taken.getMessage());
+        }
+    }
+
+    private String config(Manifest.Entry node) {
+        return Blueprint.configFile(dir, node.name()).toString();
+    }
+}

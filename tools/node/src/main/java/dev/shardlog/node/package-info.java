@@ -1,0 +1,11 @@
+/**
+ * Turns a role and a configuration file into a running process.
+ *
+ * <p>{@link dev.shardlog.node.Node} claims the data folder and the port, and gives each loop a
+ * {@link dev.shardlog.node.Host}: the clocks, network and storage that protocol classes take from outside. One small
+ * class in {@code roles} builds each role on it. Nodes have no shutdown path, because they must survive being killed.
+ *
+ * <p>{@code config} holds the files that describe a node, and creates a cluster's. {@code local} runs a whole cluster
+ * on one machine.
+ */
+package dev.shardlog.node;
