@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -67,6 +68,11 @@ public record ClusterOptions(
     public ClusterOptions with(Map<String, ?> changes) {
         ObjectNode tree = YAML.valueToTree(this);
         return YamlFiles.convert(tree.setAll(YAML.<ObjectNode>valueToTree(changes)), ClusterOptions.class);
+    }
+
+    /** Every option as text, by the names that {@link #with} takes. */
+    public Map<String, String> byKey() {
+        return YAML.convertValue(this, new TypeReference<Map<String, String>>() {});
     }
 
     public int count(Role role) {

@@ -84,6 +84,11 @@ public final class LocalCluster {
         return processes.find(manifest().node(node));
     }
 
+    /** Whether any node has a process. */
+    public boolean isRunning() throws IOException {
+        return manifest().nodes().stream().anyMatch(node -> processes.find(node).isPresent());
+    }
+
     public Path log(String node) {
         return processes.log(node);
     }

@@ -1,0 +1,26 @@
+package dev.shardlog.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that succeeds unless it throws. */
+abstract class Action implements Callable<Integer> {
+    @Spec
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    CommandSpec spec;
+
+    abstract void run(PrintWriter out) throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws IOException, InterruptedException {
+        run(spec.commandLine().getOut());
+        return 0;
+    }
+
+    final void warn(String message) {
+        spec.commandLine().getErr().println("shardlog: " + message);
+    }
+}

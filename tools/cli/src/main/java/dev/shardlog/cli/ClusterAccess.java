@@ -1,0 +1,63 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.node.local.Manifest;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say which cluster to talk to. The token is never an argument, since other users can see those. */
+final class ClusterAccess extends ClusterFolder {
+    private static final String TOKEN_VARIABLE = "SHARDLOG_TOKEN";
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            description = "Writers or indexers of a cluster, in place of --dir.")
+    private List<URI> urls = new ArrayList<>();
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "Holds the token for --url (default: the variable " + TOKEN_VARIABLE + ").")
+    private @Nullable Path tokenFile;
+
+    /** Whether the cluster was named by its URLs. */
+    boolean isRemote() {
+        return !urls.isEmpty();
+    }
+
+    List<URI> urls() throws IOException {
+        if (isRemote()) {
+            return urls;
+        }
+        LocalCluster local = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        if (!local.isRunning()) {
+            throw Failure.retryable("the cluster in " + dir + " is not running; 'shardlog up' starts it");
+        }
+        return local.manifest().urls();
+    }
+
+    String token() throws IOException {
+        if (tokenFile != null) {
+            return Files.readString(tokenFile).strip();
+        }
+        String token = isRemote() ? System.getenv(TOKEN_VARIABLE) : Manifest.read(dir).token();
+        if (token == null) {
+            throw Failure.invalid("--url needs a token: set " + TOKEN_VARIABLE + ", or give --token-file");
+        }
+        return token;
+    }
+
+    HttpApi connect() throws IOException {
+        return new HttpApi(urls(), token());
+    }
+}

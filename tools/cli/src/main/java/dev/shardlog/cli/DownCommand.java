@@ -1,0 +1,20 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.node.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "down", description = "Stop a local cluster's processes, and keep its data.")
+final class DownCommand extends Action {
+    @Mixin
+    private ClusterFolder folder = new ClusterFolder();
+
+    @Override
+    void run(PrintWriter out) throws IOException, InterruptedException {
+        int stopped =
+                LocalCluster.open(folder.dir, LocalCluster.Lifetime.UNTIL_DOWN).down();
+        out.printf("Stopped %d nodes. The data stays in %s.%n", stopped, folder.dir);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.Description;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.PrivateFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "init", description = "Create a cluster for several machines: one folder for each node.")
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+final class InitCommand extends Action {
+    @Parameters(paramLabel = "FILE", description = "A YAML description of the hosts and their roles.")
+    private Path description;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where to write the folders.")
+    private Path dir;
+
+    @Override
+    void run(PrintWriter out) throws IOException {
+        Blueprint blueprint = Description.read(description).blueprint();
+        blueprint.create(dir);
+        Path token = dir.resolve("token");
+        PrivateFiles.replace(token, blueprint.token() + "\n");
+        out.printf("Move each folder of %s to its host, keep no copy of it, and start its node there:%n%n", dir);
+        Table table = new Table("HOST", "COMMAND", "API");
+        for (NodeConfig node : blueprint.nodes()) {
+            Path config = Path.of(node.name(), NodeConfig.FILE_NAME);
+            table.add(node.host(), "shardlog run " + node.role().label() + " --config " + config, node.apiUrl());
+        }
+        table.print(out);
+        out.printf("%nClients need the token in %s.%n", token);
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.node.NodeMain;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "run", description = "Run one node in the foreground.")
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+final class RunCommand extends Action {
+    @Parameters(
+            paramLabel = "ROLE",
+            description = "metadata, coordinator, writer, broker, object-log, object-store or indexer.")
+    private String role;
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.yaml.")
+    private Path config;
+
+    @Override
+    void run(PrintWriter out) {
+        NodeMain.run(role, config);
+    }
+}

@@ -1,0 +1,72 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point. The exit status is 0 on full success, 2 after a wrong command line, and otherwise 1. */
+@Command(
+        name = "shardlog",
+        description = "A search database whose write-ahead log moves between brokers and object storage under load.",
+        version = "shardlog 0.1.0",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            SwitchCommand.class,
+            InitCommand.class,
+            RunCommand.class,
+            DeclareLostCommand.class,
+            TestCommand.class
+        })
+public final class Shardlog {
+    private Shardlog() {}
+
+    public static void main(String[] words) {
+        System.exit(commandLine().execute(words));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new Shardlog())
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler(Shardlog::wrongUsage)
+                .setExecutionExceptionHandler(Shardlog::failed);
+    }
+
+    private static int wrongUsage(ParameterException wrong, String[] words) {
+        CommandLine command = wrong.getCommandLine();
+        PrintWriter err = command.getErr();
+        if (words.length == 0) {
+            command.usage(err);
+        } else {
+            err.println("shardlog: " + wrong.getMessage());
+            UnmatchedArgumentException.printSuggestions(wrong, err);
+            err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+        }
+        return CommandLine.ExitCode.USAGE;
+    }
+
+    private static int failed(Exception error, CommandLine command, ParseResult parsed) throws Exception {
+        String why = switch (error) {
+            case Failure expected -> expected.getMessage();
+            case FileSystemException file
+            when file.getReason() == null ->
+                "cannot use " + file.getFile() + " (" + file.getClass().getSimpleName() + ")";
+            case IOException other -> String.valueOf(other.getMessage());
+            default -> throw error;
+        };
+        command.getErr().println("shardlog: " + why);
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

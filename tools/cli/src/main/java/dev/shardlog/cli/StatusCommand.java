@@ -1,0 +1,101 @@
+package dev.shardlog.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Status;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the shards on each backend, the nodes and the consumers' lag.")
+final class StatusCommand extends Action {
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Option(names = "--json", description = "Print the answer of GET /_cluster/status.")
+    private boolean json;
+
+    @Override
+    void run(PrintWriter out) throws IOException {
+        Status status;
+        try (HttpApi api = cluster.connect()) {
+            status = HttpApi.await(api.status());
+        }
+        if (json) {
+            out.println(ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
+            return;
+        }
+        printShards(status, out);
+        out.println();
+        Table nodes = new Table("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
+        status.nodes()
+                .forEach(node -> nodes.add(
+                        node.name(),
+                        node.zone(),
+                        node.liveness(),
+                        node.shards() == 0 ? "" : node.shards(),
+                        size(node.figures().get("stored_bytes")),
+                        node.http(),
+                        node.waitingFor()));
+        nodes.print(out);
+        if (!status.consumers().isEmpty()) {
+            out.println();
+            Table consumers = new Table("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "");
+            status.consumers()
+                    .forEach(consumer -> consumers.add(
+                            consumer.name(),
+                            String.format(Locale.ROOT, "%,d", consumer.lag()),
+                            size(consumer.heldBytes()),
+                            consumer.indexer() ? "as of its last snapshots" : ""));
+            consumers.print(out);
+        }
+    }
+
+    private static void printShards(Status status, PrintWriter out) {
+        out.printf("Cluster %s is %s.%n", status.cluster(), status.health().status().label());
+        status.health().reasons().forEach(reason -> out.println("  " + reason));
+        if (!status.confirmed()) {
+            out.println("The metadata store does not answer, so this is one node's last view of it.");
+        }
+        out.printf(
+                "%d shards: %s.%n",
+                status.shards(),
+                status.backends().entrySet().stream()
+                        .map(backend -> backend.getValue() + " on " + backend.getKey())
+                        .collect(joining(", ")));
+        printUnlessEmpty("Moving", status.moving(), out);
+        printUnlessEmpty("Unwritable", status.unwritable(), out);
+        printUnlessEmpty("Unsearchable", status.unsearchable(), out);
+    }
+
+    private static void printUnlessEmpty(String label, List<Integer> shards, PrintWriter out) {
+        if (!shards.isEmpty()) {
+            out.println(label + ": " + ranges(shards));
+        }
+    }
+
+    /** Writes rising shard numbers as {@code --shards} takes them. */
+    static String ranges(List<Integer> shards) {
+        StringJoiner ranges = new StringJoiner(",");
+        int first = 0;
+        for (int at = 0; at < shards.size(); at++) {
+            if (at + 1 == shards.size() || shards.get(at + 1) != shards.get(at) + 1) {
+                ranges.add(shards.get(first) + (at == first ? "" : "-" + shards.get(at)));
+                first = at + 1;
+            }
+        }
+        return ranges.toString();
+    }
+
+    private static String size(@Nullable Long bytes) {
+        return bytes == null ? "" : String.format(Locale.ROOT, "%,.1f MB", bytes / 1e6);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.runtime.Failure;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "test", description = "Run the linters and the tests of this checkout.")
+final class TestCommand extends Action {
+    /** Each module's tests take a JVM with a heap of 2 GB. */
+    private static final int MAX_MODULES_AT_ONCE = 6;
+
+    @Option(names = "--all", description = "Add the tests that need outside programs, and fail if one is missing.")
+    private boolean all;
+
+    @Override
+    void run(PrintWriter out) throws IOException, InterruptedException {
+        int threads = Math.min(MAX_MODULES_AT_ONCE, Runtime.getRuntime().availableProcessors());
+        List<String> maven = new ArrayList<>(List.of(
+                "mvn", "-B", "--no-transfer-progress", "--fail-at-end", "-T", String.valueOf(threads), "-Plint"));
+        if (all) {
+            maven.add("-DexcludedGroups=");
+        }
+        maven.add("verify");
+        ProcessBuilder builder = new ProcessBuilder(maven)
+                .directory(new File(System.getProperty("shardlog.root", ".")))
+                .inheritIO();
+        builder.environment().remove("CLASSPATH");
+        if (builder.start().waitFor() != 0) {
+            throw Failure.invalid("a linter or a test failed");
+        }
+        out.println("Every linter and test passed.");
+    }
+}

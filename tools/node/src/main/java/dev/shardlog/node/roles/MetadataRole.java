@@ -1,0 +1,32 @@
+package dev.shardlog.node.roles;
+
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.metadata.MetadataTuning;
+import dev.shardlog.node.Host;
+import dev.shardlog.node.Node;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Presence;
+import java.util.List;
+import java.util.Objects;
+
+/** A metadata member, which also joins the cluster like any other node. */
+final class MetadataRole {
+    private MetadataRole() {}
+
+    static void start(Node node, Host host) {
+        NodeConfig config = node.config();
+        host.build(() -> {
+            MetadataMember member = new MetadataMember(
+                    host.loop(),
+                    host.network(),
+                    node.disk(),
+                    Objects.requireNonNull(config.metadata().get(config.name())),
+                    List.copyOf(config.metadata().values()),
+                    MetadataTuning.DEFAULT);
+            Presence presence = host.presence();
+            host.loop().every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
+            return member;
+        });
+    }
+}

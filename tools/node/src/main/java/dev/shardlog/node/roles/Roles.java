@@ -1,0 +1,32 @@
+package dev.shardlog.node.roles;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.coordinator.Coordinator;
+import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.node.DataFolder;
+import dev.shardlog.node.Host;
+import dev.shardlog.node.Node;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+
+/** Which class builds each role. */
+public final class Roles {
+    private Roles() {}
+
+    /** Writes what marks a data folder as that of a new cluster, as opposed to one that was lost. */
+    public static void create(NodeConfig node, DataFolder data, Command.Create first) throws IOException {
+        if (node.role() == Role.METADATA) {
+            MetadataMember.create(data.disk(), first);
+        }
+    }
+
+    public static void start(Node node, Host main) {
+        switch (node.config().role()) {
+            case METADATA -> MetadataRole.start(node, main);
+            case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
+            default -> throw Failure.invalid("this build has no " + node.config().role().label());
+        }
+    }
+}
