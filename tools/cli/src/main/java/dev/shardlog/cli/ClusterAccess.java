@@ -50,7 +50,8 @@ final class ClusterAccess extends ClusterFolder {
         if (tokenFile != null) {
             return Files.readString(tokenFile).strip();
         }
-        String token = isRemote() ? System.getenv(TOKEN_VARIABLE) : Manifest.read(dir).token();
+        String token =
+                isRemote() ? System.getenv(TOKEN_VARIABLE) : Manifest.read(dir).token();
         if (token == null) {
             throw Failure.invalid("--url needs a token: set " + TOKEN_VARIABLE + ", or give --token-file");
         }

@@ -5,11 +5,11 @@ import static java.util.stream.Collectors.joining;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.protocol.ShardSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +60,9 @@ final class StatusCommand extends Action {
     }
 
     private static void printShards(Status status, PrintWriter out) {
-        out.printf("Cluster %s is %s.%n", status.cluster(), status.health().status().label());
+        out.printf(
+                "Cluster %s is %s.%n",
+                status.cluster(), status.health().status().label());
         status.health().reasons().forEach(reason -> out.println("  " + reason));
         if (!status.confirmed()) {
             out.println("The metadata store does not answer, so this is one node's last view of it.");
@@ -78,21 +80,8 @@ final class StatusCommand extends Action {
 
     private static void printUnlessEmpty(String label, List<Integer> shards, PrintWriter out) {
         if (!shards.isEmpty()) {
-            out.println(label + ": " + ranges(shards));
+            out.println(label + ": " + ShardSet.format(shards));
         }
-    }
-
-    /** Writes rising shard numbers as {@code --shards} takes them. */
-    static String ranges(List<Integer> shards) {
-        StringJoiner ranges = new StringJoiner(",");
-        int first = 0;
-        for (int at = 0; at < shards.size(); at++) {
-            if (at + 1 == shards.size() || shards.get(at + 1) != shards.get(at) + 1) {
-                ranges.add(shards.get(first) + (at == first ? "" : "-" + shards.get(at)));
-                first = at + 1;
-            }
-        }
-        return ranges.toString();
     }
 
     private static String size(@Nullable Long bytes) {

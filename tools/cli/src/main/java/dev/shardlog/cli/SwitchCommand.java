@@ -62,9 +62,10 @@ final class SwitchCommand extends Action {
         long shownNs = System.nanoTime();
         while (true) {
             ShardList now = patiently(api::chains, "the order stands, and the cluster goes on with it");
-            List<Integer> replaced = where(now, chosen, shard -> !shard.desired().equals(to));
+            List<Integer> replaced =
+                    where(now, chosen, shard -> !shard.desired().equals(to));
             if (!replaced.isEmpty()) {
-                throw Failure.conflict("a later order has replaced this one, for shards " + StatusCommand.ranges(replaced));
+                throw Failure.conflict("a later order has replaced this one, for shards " + ShardSet.format(replaced));
             }
             List<Integer> left = where(now, chosen, shard -> !shard.settled());
             if (left.isEmpty()) {
@@ -76,7 +77,7 @@ final class SwitchCommand extends Action {
                         "  %d of %d moved%s%n",
                         chosen.size() - left.size(),
                         chosen.size(),
-                        stalled ? "; waiting for " + StatusCommand.ranges(left) + obstacles(api) : "");
+                        stalled ? "; waiting for " + ShardSet.format(left) + obstacles(api) : "");
                 shownLeft = left.size();
                 shownNs = System.nanoTime();
             }

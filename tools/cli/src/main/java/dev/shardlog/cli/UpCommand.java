@@ -88,7 +88,8 @@ final class UpCommand extends Action {
         Map<String, String> stored = manifest.options().byKey();
         given.forEach((key, value) -> {
             if (!value.equals(stored.get(key))) {
-                warn("the cluster in " + folder.dir + " keeps the '" + key + "' it was created with, " + stored.get(key));
+                warn("the cluster in " + folder.dir + " keeps the '" + key + "' it was created with, "
+                        + stored.get(key));
             }
         });
         if (node != null) {

@@ -40,7 +40,7 @@ public final class Node implements AutoCloseable {
             main.listen();
             Roles.start(node, main);
             return node;
-        } catch (IOException | RuntimeException failed) {
+        } catch (RuntimeException failed) {
             node.close();
             throw failed;
         }

@@ -45,7 +45,8 @@ public final class Blueprint {
     /** Where one node runs. */
     public record Site(Role role, String host, String zone) {}
 
-    private record Seat(String name, Site site, int port, @Nullable Integer httpPort) {}
+    private record Seat(
+            String name, Site site, int port, @Nullable Integer httpPort) {}
 
     private final ClusterOptions options;
     private final String id = Secrets.random(ID_BYTES);
@@ -181,7 +182,8 @@ public final class Blueprint {
         NavigableMap<String, Address> addresses = new TreeMap<>();
         seats.stream()
                 .filter(seat -> seat.site().role() == role)
-                .forEach(seat -> addresses.put(seat.name(), new Address(seat.site().host(), seat.port())));
+                .forEach(seat ->
+                        addresses.put(seat.name(), new Address(seat.site().host(), seat.port())));
         return addresses;
     }
 }

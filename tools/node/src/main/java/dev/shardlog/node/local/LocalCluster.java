@@ -175,7 +175,8 @@ public final class LocalCluster {
         }
         // A process gives up its command line before its sockets, so the port is the last sign of it.
         List<Entry> ending = nodes.stream()
-                .filter(node -> running.stream().anyMatch(process -> Long.valueOf(process.pid()).equals(node.pid())))
+                .filter(node -> running.stream()
+                        .anyMatch(process -> Long.valueOf(process.pid()).equals(node.pid())))
                 .toList();
         for (Entry node : ending) {
             while (processes.find(node).isPresent() || NodeProcesses.listens(node.address())) {

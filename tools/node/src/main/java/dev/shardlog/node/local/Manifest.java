@@ -63,7 +63,8 @@ public record Manifest(int version, String token, ClusterOptions options, List<E
                 .orElseThrow(() -> new Failure(
                         Failure.Kind.NOT_FOUND,
                         "no node '" + name + "'; there are "
-                                + String.join(", ", nodes.stream().map(Entry::name).toList())));
+                                + String.join(
+                                        ", ", nodes.stream().map(Entry::name).toList())));
     }
 
     public List<Entry> nodes(Role role) {

@@ -47,7 +47,8 @@ final class NodeProcesses {
         command.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()));
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()));
         // The system shows only the first page of a command line, and that must reach the configuration's path.
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         if (!attach) {

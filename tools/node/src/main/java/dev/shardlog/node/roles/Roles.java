@@ -26,7 +26,9 @@ public final class Roles {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
-            default -> throw Failure.invalid("this build has no " + node.config().role().label());
+            default ->
+                throw Failure.invalid(
+                        "this build has no " + node.config().role().label());
         }
     }
 }

@@ -1,0 +1,23 @@
+package dev.shardlog.node.roles;
+
+import dev.shardlog.gateway.Gateway;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.node.Host;
+import dev.shardlog.node.Node;
+
+/** The HTTP API of a writer or an indexer. It has a loop and connections of its own, so that reads never slow writes. */
+final class GatewayPart {
+    private GatewayPart() {}
+
+    static HttpServer start(Node node) {
+        Host host = node.newHost("http");
+        Gateway gateway = host.build(() -> Gateway.connect(
+                host.loop(),
+                host.network(),
+                host.metadata(),
+                new Backends(host),
+                node.config().name(),
+                node.secrets().token()));
+        return new HttpServer(host.eventLoop(), node.config().httpListenAddress(), Gateway.LIMITS, gateway);
+    }
+}

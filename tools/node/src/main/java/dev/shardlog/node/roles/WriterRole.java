@@ -1,0 +1,22 @@
+package dev.shardlog.node.roles;
+
+import dev.shardlog.node.Host;
+import dev.shardlog.node.Node;
+import dev.shardlog.writer.Writer;
+import dev.shardlog.writer.WriterTuning;
+
+/** A writer. It joins last, since shards come to it at once and must not wait while classes load. */
+final class WriterRole {
+    private WriterRole() {}
+
+    static void start(Node node, Host host) {
+        GatewayPart.start(node);
+        host.build(() -> new Writer(
+                host.loop(),
+                host.network(),
+                host.metadata(),
+                host.presence(),
+                new Backends(host),
+                WriterTuning.DEFAULT));
+    }
+}
