@@ -49,7 +49,7 @@ public final class SimBucket {
     /** How long requests take. A delete takes as long as a put. */
     public record Speed(Latency put, Latency get, Latency list, double extraMsPerMib) {
         public static final Speed LOCAL = new Speed(new Latency(2, 10), new Latency(1, 5), new Latency(1, 5), 1);
-        public static final Speed S3 = new Speed(new Latency(80, 250), new Latency(25, 100), new Latency(40, 150), 10);
+        public static final Speed S3 = new Speed(new Latency(80, 250), new Latency(25, 120), new Latency(40, 200), 10);
     }
 
     /** Stops the requests, or the replies, that it matches until it is lifted. */

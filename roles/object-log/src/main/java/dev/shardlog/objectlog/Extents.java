@@ -1,0 +1,96 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.SegmentId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Where one segment's runs are stored, in the order of their offsets. Runs may be missing, or be there twice. */
+final class Extents {
+    /** The blocks from {@code offset} up to {@code next}, which take {@code bytes} from {@code at} in an object. */
+    record Extent(long offset, long next, StoredObject object, int at, int bytes) {}
+
+    private final List<Extent> sorted = new ArrayList<>();
+    private long confirmed;
+
+    /** Files each run of an object under its segment. */
+    static void file(Table table, StoredObject object, Map<SegmentId, Extents> bySegment) {
+        int at = table.bytes();
+        for (Table.Run run : table.runs()) {
+            Extents extents = bySegment.computeIfAbsent(run.segment(), id -> new Extents());
+            extents.sorted.add(
+                    extents.countUpTo(run.offset()), new Extent(run.offset(), run.next(), object, at, run.bytes()));
+            extents.confirmed = Math.max(extents.confirmed, run.confirmed());
+            at += run.bytes();
+        }
+    }
+
+    List<Extent> all() {
+        return Collections.unmodifiableList(sorted);
+    }
+
+    /** The highest tail that any object says was confirmed. */
+    long confirmed() {
+        return confirmed;
+    }
+
+    /** The end of the prefix that has no gap. */
+    long tail() {
+        long tail = 0;
+        for (Extent extent : sorted) {
+            if (extent.offset() == tail) {
+                tail = extent.next();
+            }
+        }
+        return tail;
+    }
+
+    /** Consecutive extents from the one that covers {@code offset}, until {@code maxBytes} lie beyond that one. */
+    List<Extent> from(long offset, long limit, int maxBytes, int maxCount) {
+        int first = countUpTo(offset) - 1;
+        if (first < 0 || sorted.get(first).next() <= offset) {
+            return List.of();
+        }
+        List<Extent> chain = new ArrayList<>(List.of(sorted.get(first)));
+        long bytes = chain.getFirst().offset() == offset ? chain.getFirst().bytes() : 0;
+        for (Extent extent : sorted.subList(first + 1, sorted.size())) {
+            long next = chain.getLast().next();
+            if (extent.offset() > next || next >= limit || bytes >= maxBytes || chain.size() >= maxCount) {
+                break;
+            }
+            if (extent.offset() == next) {
+                chain.add(extent);
+                bytes += extent.bytes();
+            }
+        }
+        return chain;
+    }
+
+    void removeIf(Predicate<Extent> unwanted, Consumer<Extent> removed) {
+        sorted.removeIf(extent -> {
+            boolean goes = unwanted.test(extent);
+            if (goes) {
+                removed.accept(extent);
+            }
+            return goes;
+        });
+    }
+
+    /** The number of extents that start at or below an offset. */
+    private int countUpTo(long offset) {
+        int low = 0;
+        int high = sorted.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (sorted.get(middle).offset() <= offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

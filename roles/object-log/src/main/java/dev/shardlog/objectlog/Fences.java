@@ -1,0 +1,65 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The permanent fence against an incarnation, which is kept in two places.
+ *
+ * <p>A sealer stores both, and only then lists. An uploader stores its object, and only then checks either. If that
+ * check finds no fence, the sealer's listing had not begun, so it will show the object.
+ */
+final class Fences {
+    private static final byte[] CONTENTS = {'S', 'L', 'F', 'N', 0, 0, 0, 1};
+    private static final Duration REGISTRY_PATIENCE = Duration.ofMillis(20);
+
+    private final Loop loop;
+    private final Bucket bucket;
+    private final Store store;
+    private final Registry registry;
+    private boolean registryIsPrompt = true;
+
+    Fences(Loop loop, Bucket bucket, Registry registry) {
+        this.loop = loop;
+        this.bucket = bucket;
+        this.store = new Store(loop, bucket, 4);
+        this.registry = registry;
+    }
+
+    CompletableFuture<Done> raise(long incarnation) {
+        return store.put(Keys.fence(incarnation), CONTENTS)
+                .thenCombine(registry.fence(incarnation), (one, other) -> Done.DONE);
+    }
+
+    /** Asks the registry, which is quick and free, and the store as well when the registry is slow or down. */
+    CompletableFuture<Boolean> check(long incarnation) {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        CompletableFuture<Boolean> fromRegistry = registry.isFenced(incarnation);
+        Runnable askStore = () -> loop.when(
+                bucket.get(Keys.fence(incarnation)),
+                fence -> answer.complete(fence.isPresent()),
+                failure -> loop.when(
+                        loop.within(REGISTRY_PATIENCE, "the fence check", fromRegistry),
+                        answer::complete,
+                        answer::completeExceptionally));
+        boolean asksBoth = !registryIsPrompt;
+        if (asksBoth) {
+            askStore.run();
+        }
+        loop.when(fromRegistry, answer::complete, failure -> {});
+        loop.when(
+                loop.within(REGISTRY_PATIENCE, "the fence check", fromRegistry),
+                fenced -> registryIsPrompt = true,
+                failure -> {
+                    registryIsPrompt = false;
+                    if (!asksBoth) {
+                        askStore.run();
+                    }
+                });
+        return answer;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Extents.Extent;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets the blocks of extents. New objects and old ones have separate caches, so that a reader that catches up never
+ * evicts what a takeover needs.
+ *
+ * <p>One lagging shard is cheapest to read in ranges, and many are cheapest from whole objects. So an object is read in
+ * ranges until they have cost as much as reading it whole, which is never more than twice the better choice.
+ */
+final class Fetcher {
+    /** The bytes that cost about as much to move as one more request does. */
+    private static final int REQUEST_COST_BYTES = 128 << 10;
+
+    private final Store store;
+    private final ObjectCache recent;
+    private final ObjectCache old;
+    private final Map<String, CompletableFuture<Optional<byte[]>>> loading = new HashMap<>();
+
+    Fetcher(ServiceContext context, Store store) {
+        this.store = store;
+        this.recent = new ObjectCache(context.tuning().shareBytes());
+        this.old = new ObjectCache(context.tuning().shareBytes());
+    }
+
+    /** Checks that bytes are exactly an extent's blocks, or throws a {@link Failure} of kind {@code UNKNOWN}. */
+    static List<Block> blocks(SegmentId segment, Extent extent, byte[] array, int at) {
+        List<Block> blocks = new ArrayList<>();
+        int limit = (int) Math.min(array.length, (long) at + extent.bytes());
+        int position = at;
+        for (long offset = extent.offset();
+                offset < extent.next();
+                offset = blocks.getLast().nextOffset()) {
+            Block block = Block.parse(array, position, limit);
+            if (block == null || block.offset() != offset || !block.segment().equals(segment)) {
+                throw Failure.unknown(
+                        "offset " + offset + " of segment " + segment + " is damaged in " + extent.object().key);
+            }
+            blocks.add(block);
+            position += block.size();
+        }
+        return blocks;
+    }
+
+    void remember(StoredObject object, byte[] contents) {
+        recent.put(object.key, contents);
+    }
+
+    /** Empty if the object is gone. */
+    CompletableFuture<Optional<List<Block>>> fetchShared(SegmentId segment, Extent extent) {
+        StoredObject object = extent.object();
+        CompletableFuture<Optional<byte[]>> whole = held(object.key);
+        if (whole == null) {
+            object.rentBytes += REQUEST_COST_BYTES + extent.bytes();
+            if (object.rentBytes <= object.bytes) {
+                return fetchRange(segment, extent);
+            }
+            object.rentBytes = 0;
+            whole = load(object.key);
+        }
+        // The copy keeps a waiting read from holding on to whole objects.
+        return whole.thenApply(contents -> contents.map(all -> blocks(segment, extent, slice(all, extent), 0)))
+                .whenComplete((blocks, error) -> {
+                    if (error != null) {
+                        old.remove(object.key);
+                    }
+                });
+    }
+
+    CompletableFuture<Optional<List<Block>>> fetchRange(SegmentId segment, Extent extent) {
+        return store.get(extent.object().key, extent.at(), extent.bytes())
+                .thenApply(range -> range.map(bytes -> blocks(segment, extent, bytes, 0)));
+    }
+
+    private static byte[] slice(byte[] object, Extent extent) {
+        return Arrays.copyOfRange(object, Math.min(extent.at(), object.length), extent.at() + extent.bytes());
+    }
+
+    private @Nullable CompletableFuture<Optional<byte[]>> held(String key) {
+        byte[] cached = recent.get(key);
+        cached = cached == null ? old.get(key) : cached;
+        return cached == null ? loading.get(key) : completedFuture(Optional.of(cached));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The map's copy of the future is not the one that reports.
+    private CompletableFuture<Optional<byte[]>> load(String key) {
+        CompletableFuture<Optional<byte[]>> whole = store.get(key);
+        loading.put(key, whole);
+        return whole.whenComplete((contents, error) -> {
+            loading.remove(key);
+            if (error == null) {
+                contents.ifPresent(all -> old.put(key, all));
+            }
+        });
+    }
+}

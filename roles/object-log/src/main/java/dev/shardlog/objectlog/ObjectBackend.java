@@ -1,0 +1,162 @@
+package dev.shardlog.objectlog;
+
+import static dev.shardlog.runtime.Invariants.require;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Messages.ReadUploads;
+import dev.shardlog.objectlog.Messages.SealUploads;
+import dev.shardlog.objectlog.Messages.Tail;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
+public final class ObjectBackend implements Backend {
+    private static final Duration IN_BAND_SEAL_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
+    private static final int SERVICES_TRIED = 3;
+
+    private final Loop loop;
+    private final Network network;
+    private final Registry registry;
+    private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
+
+    public ObjectBackend(Loop loop, Network network, Registry registry) {
+        this.loop = loop;
+        this.network = network;
+        this.registry = registry;
+        loop.every(Reachability.TICK, this::tick);
+    }
+
+    /** Shards are dealt round the services. Only those of a service that cannot take them are dealt again. */
+    @Override
+    public Optional<Placement> place(int shard) {
+        List<Registry.Server> all = registry.servers();
+        if (all.isEmpty()) {
+            return Optional.empty();
+        }
+        Registry.Server chosen = all.get(shard % all.size());
+        if (!qualifies(chosen, ServiceLink::isWell)) {
+            // When every service is stalled the store is at fault, and moving would not help.
+            Predicate<ServiceLink> test = all.stream().anyMatch(server -> qualifies(server, ServiceLink::isWell))
+                    ? ServiceLink::isWell
+                    : ServiceLink::isUsable;
+            List<Registry.Server> fit =
+                    all.stream().filter(server -> qualifies(server, test)).toList();
+            if (fit.isEmpty()) {
+                return Optional.empty();
+            }
+            chosen = fit.contains(chosen) ? chosen : fit.get(shard / all.size() % fit.size());
+        }
+        return Optional.of(new Placement(List.of(chosen.holder())));
+    }
+
+    @Override
+    public Loglet loglet(SegmentId segment, Placement placement) {
+        require(placement.holders().size() == 1, "a segment in an object log has one holder");
+        return new ObjectLoglet(segment, placement.holders().getFirst());
+    }
+
+    private boolean qualifies(Registry.Server server, Predicate<ServiceLink> test) {
+        ServiceLink link = links.get(server.holder());
+        return Heirs.isUp(server) && (link == null || test.test(link));
+    }
+
+    private ServiceLink link(Placement.Holder holder) {
+        ServiceLink link = links.computeIfAbsent(holder, key -> new ServiceLink(loop, network, key));
+        link.follow(registry.servers());
+        return link;
+    }
+
+    private void tick() {
+        for (ServiceLink link : List.copyOf(links.values())) {
+            link.follow(registry.servers());
+            link.tick();
+        }
+        links.values().removeIf(ServiceLink::isSpent);
+    }
+
+    private final class ObjectLoglet implements Loglet {
+        private final SegmentId segment;
+        private final Placement.Holder holder;
+
+        ObjectLoglet(SegmentId segment, Placement.Holder holder) {
+            this.segment = segment;
+            this.holder = holder;
+        }
+
+        @Override
+        public Appender open(Listener listener) {
+            return link(holder).open(segment, listener);
+        }
+
+        @Override
+        public CompletableFuture<Done> seal() {
+            return sealedTail().thenApply(tail -> Done.DONE);
+        }
+
+        @Override
+        public CompletableFuture<Long> findTail() {
+            return sealedTail().thenApply(tail -> {
+                if (tail.equals(Tail.DEAD)) {
+                    throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
+                }
+                return tail.offset();
+            });
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes) {
+            ReadUploads request = new ReadUploads(holder.incarnation(), segment, offset, limit, maxBytes);
+            return ask(request, ServiceLink::isWell, STORE_TIMEOUT, SERVICES_TRIED)
+                    .thenApply(answer -> Block.split(answer.joined()));
+        }
+
+        private CompletableFuture<Tail> sealedTail() {
+            return ask(
+                    new SealUploads(holder.incarnation(), segment),
+                    ServiceLink::isUsable,
+                    IN_BAND_SEAL_TIMEOUT,
+                    SERVICES_TRIED);
+        }
+
+        /** Turns to another service only once this one fails {@code fit}, since a seal there fences the holder. */
+        private <R> CompletableFuture<R> ask(
+                Request<R> request, Predicate<ServiceLink> fit, Duration holderTimeout, int tries) {
+            List<Registry.Server> line = Heirs.of(holder.incarnation(), registry.servers());
+            if (line.isEmpty()) {
+                return failedFuture(Failure.retryable("no object-log service has started"));
+            }
+            Registry.Server server = line.stream()
+                    .filter(each -> qualifies(each, fit))
+                    .findFirst()
+                    .orElse(line.getFirst());
+            Duration timeout = server.holder().equals(holder) ? holderTimeout : STORE_TIMEOUT;
+            return link(server.holder())
+                    .call(server.address(), request, timeout)
+                    .exceptionallyCompose(error -> {
+                        Failure failure = Failure.of(error);
+                        boolean another = failure.isPassing()
+                                && tries > 1
+                                && !qualifies(server, fit)
+                                && line.stream().anyMatch(each -> qualifies(each, fit));
+                        return another ? ask(request, fit, holderTimeout, tries - 1) : failedFuture(failure);
+                    });
+        }
+    }
+}

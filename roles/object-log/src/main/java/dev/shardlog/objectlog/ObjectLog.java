@@ -1,0 +1,113 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Messages.ProbeUploader;
+import dev.shardlog.objectlog.Messages.Progress;
+import dev.shardlog.objectlog.Messages.Pulse;
+import dev.shardlog.objectlog.Messages.ReadUploads;
+import dev.shardlog.objectlog.Messages.SealUploads;
+import dev.shardlog.objectlog.Messages.Tail;
+import dev.shardlog.objectlog.Messages.UploadBlocks;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The object-log service. It serves from when it is made until its loop stops. */
+public final class ObjectLog {
+    private static final Logger LOG = LoggerFactory.getLogger(ObjectLog.class);
+    private static final Duration TICK = Duration.ofMillis(250);
+    private static final Condition STALLED = new Condition("the object store to take an upload", Map.of());
+
+    /** Reads have their own lane, so that they leave connections for uploads. */
+    private static final int PARALLEL_READS = 128;
+
+    private final ServiceContext context;
+    private final Fences fences;
+    private final Surveys surveys;
+    private final Fetcher fetcher;
+    private Intake intake;
+
+    /** The bucket must be this backend's alone. */
+    public ObjectLog(
+            Loop loop, Network network, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
+        context = new ServiceContext(loop, bucket, registry, presence, tuning);
+        fences = new Fences(loop, bucket, registry);
+        surveys = new Surveys(context, fences);
+        Store reads = context.lane(PARALLEL_READS);
+        fetcher = new Fetcher(context, reads);
+        intake = newIntake();
+        network.serveInParts(UploadBlocks.class, this::append);
+        network.serve(SealUploads.class, this::seal);
+        network.serve(ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads))::read);
+        network.serve(ProbeUploader.class, probe -> completedFuture(new Pulse(intake().isStalled())));
+        new Janitor(context, surveys).start();
+        presence.report(Condition.READY);
+        loop.every(TICK, () -> {
+            intake().tidy();
+            presence.report(intake().isStalled() ? STALLED : Condition.READY);
+        });
+    }
+
+    /** The current incarnation's. The node also gets a new incarnation when an operator declares it lost. */
+    private Intake intake() {
+        if (intake.incarnation() != context.presence().incarnation()) {
+            intake.retire();
+            intake = newIntake();
+        }
+        return intake;
+    }
+
+    private Intake newIntake() {
+        long incarnation = context.presence().incarnation();
+        return new Intake(context, surveys.of(incarnation).catalog(), fetcher, fences, () -> renew(incarnation));
+    }
+
+    private void renew(long fenced) {
+        if (fenced == context.presence().incarnation()) {
+            LOG.warn("{} was fenced while it was silent, and carries on as a new incarnation", context.presence().name());
+            context.presence().renew();
+        }
+    }
+
+    private CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
+        if (request.incarnation() != context.presence().incarnation()) {
+            throw Intake.over();
+        }
+        return intake().append(request, earlyParts);
+    }
+
+    private CompletableFuture<Tail> seal(SealUploads request) {
+        SegmentId segment = request.segment();
+        boolean mine = request.incarnation() == context.presence().incarnation();
+        long confirmed = mine ? intake().seal(segment) : 0;
+        Optional<Tail> recorded = recordedTail(segment);
+        if (mine || recorded.isPresent()) {
+            return completedFuture(recorded.orElse(new Tail(confirmed)));
+        }
+        // A segment that ends meanwhile may lose its shared objects, so its record takes precedence.
+        return surveys.of(request.incarnation())
+                .recoverTail(segment)
+                .thenApply(tail -> recordedTail(segment).orElse(new Tail(tail)));
+    }
+
+    private Optional<Tail> recordedTail(SegmentId segment) {
+        return switch (context.registry().fate(segment)) {
+            case Fate.Open open -> Optional.empty();
+            case Fate.Ended ended -> Optional.of(new Tail(ended.length()));
+            case Fate.Dead dead -> Optional.of(Tail.DEAD);
+        };
+    }
+}

@@ -1,0 +1,67 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+
+/**
+ * Sizes and periods of an object-log service. None of them carries safety.
+ *
+ * @param putsPerSecond the uploads that all live services together may start
+ * @param minFlushGap the least time between one service's uploads, however much of the budget is left
+ * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
+ * @param carryRatio the bytes that may be carried again for each new byte
+ * @param memoryBytes divided among queues, uploads, caches, reads and compaction
+ * @param objectBytes the size at which a shared object or a pack is full
+ * @param directoryObjects how many objects' tables are stored together
+ * @param packAfter how long an ended segment may stay in shared objects
+ * @param sweepEvery the pause between searches for objects that nobody knows of
+ */
+public record ObjectTuning(
+        int putsPerSecond,
+        Duration minFlushGap,
+        Duration carryAfter,
+        double carryRatio,
+        long memoryBytes,
+        int objectBytes,
+        int directoryObjects,
+        Duration packAfter,
+        Duration sweepEvery) {
+    public static final ObjectTuning DEFAULT = new ObjectTuning(
+            440,
+            Duration.ofMillis(17),
+            Duration.ofMillis(60),
+            1.0,
+            512 << 20,
+            8 << 20,
+            128,
+            Duration.ofSeconds(60),
+            Duration.ofSeconds(30));
+
+    public ObjectTuning {
+        if (putsPerSecond < 1 || memoryBytes < 1 || objectBytes < 1 || directoryObjects < 1 || !(carryRatio >= 0)) {
+            throw Failure.invalid("an object log's budgets and sizes must be positive");
+        }
+    }
+
+    public ObjectTuning withMemory(long bytes) {
+        return new ObjectTuning(
+                putsPerSecond,
+                minFlushGap,
+                carryAfter,
+                carryRatio,
+                bytes,
+                objectBytes,
+                directoryObjects,
+                packAfter,
+                sweepEvery);
+    }
+
+    /** What each of the six users of memory may hold. */
+    long shareBytes() {
+        return memoryBytes / 6;
+    }
+
+    long flushGapNs(int liveServices) {
+        return Math.max(minFlushGap.toNanos(), 1_000_000_000L * liveServices / putsPerSecond);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Extents.Extent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** A pack in the making: runs of one shard's ended segments, in order, each once. */
+final class PackDraft {
+    /** A run to copy. */
+    record Source(PackDraft draft, SegmentId segment, Extent extent, int bodyAt) {}
+
+    /** Runs are joined up to this size, which is the least that a read of a pack fetches. */
+    private static final int RUN_BYTES = 64 << 10;
+
+    /** Keeps the table within the first read of a pack. */
+    private static final int MAX_RUNS = 800;
+
+    private final List<Source> sources = new ArrayList<>();
+    private final List<Table.Run> runs = new ArrayList<>();
+    private final int maxBytes;
+    private int bodyBytes;
+    private int tableBytes;
+    private byte[] contents = new byte[0];
+    private int copied;
+
+    PackDraft(int maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    boolean isFull() {
+        return bodyBytes >= maxBytes || runs.size() >= MAX_RUNS;
+    }
+
+    int bytes() {
+        return bodyBytes;
+    }
+
+    List<Source> sources() {
+        return sources;
+    }
+
+    /** Takes as much of a segment as fits. */
+    void add(SegmentId segment, Extents extents) {
+        for (Extent extent : extents.all()) {
+            Table.Run last = runs.isEmpty() || !runs.getLast().segment().equals(segment) ? null : runs.getLast();
+            if (isFull()) {
+                return;
+            }
+            if (last != null && extent.offset() < last.next()) {
+                continue;
+            }
+            if (last != null && extent.offset() == last.next() && last.bytes() < RUN_BYTES) {
+                runs.set(
+                        runs.size() - 1,
+                        new Table.Run(segment, last.offset(), extent.next(), 0, last.bytes() + extent.bytes()));
+            } else {
+                runs.add(new Table.Run(segment, extent.offset(), extent.next(), 0, extent.bytes()));
+            }
+            sources.add(new Source(this, segment, extent, bodyBytes));
+            bodyBytes += extent.bytes();
+        }
+    }
+
+    /** Ends the adding, and returns the pack's key. */
+    String allocate(long nonce) {
+        Table table = new Table(nonce, runs);
+        tableBytes = table.bytes();
+        contents = table.allocateObject().array();
+        return Keys.pack(table);
+    }
+
+    /** Copies a source's blocks from {@code at} in the array, or throws if they are damaged. */
+    void copy(Source source, byte[] array, int at) {
+        ByteBuffer target = ByteBuffer.wrap(contents).position(tableBytes + source.bodyAt());
+        Fetcher.blocks(source.segment(), source.extent(), array, at).forEach(block -> block.copyTo(target));
+        copied++;
+    }
+
+    boolean isComplete() {
+        return copied == sources.size();
+    }
+
+    byte[] contents() {
+        return contents;
+    }
+
+    /** Tells the catalog that every copy of the packed runs may go. */
+    void releaseFrom(Catalog catalog) {
+        Map<SegmentId, Set<Long>> packed = new TreeMap<>();
+        for (Source source : sources) {
+            packed.computeIfAbsent(source.segment(), id -> new HashSet<>())
+                    .add(source.extent().offset());
+        }
+        packed.forEach((segment, offsets) -> catalog.release(segment, extent -> offsets.contains(extent.offset())));
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Extents.Extent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds packed blocks. The store's own key order is the index: one listing names the pack, and one read gets its table.
+ */
+final class PackFinder {
+    private static final int SHARDS_KEPT = 1024;
+    private static final int PACKS_KEPT_PER_SHARD = 3;
+
+    private final Store store;
+
+    /** The tables that were read last, since a reader mostly goes on in the same pack. */
+    private final LinkedHashMap<Integer, Deque<Map<SegmentId, Extents>>> tables = new LinkedHashMap<>(16, 0.75f, true);
+
+    PackFinder(Store store) {
+        this.store = store;
+    }
+
+    /** One range of one pack that covers the read's offset, or empty if no pack does. */
+    CompletableFuture<Optional<Extent>> find(Messages.ReadUploads read) {
+        for (Map<SegmentId, Extents> table : tablesOf(read.segment().shard())) {
+            Optional<Extent> range = range(table, read);
+            if (range.isPresent()) {
+                return completedFuture(range);
+            }
+        }
+        return search(read, Keys.packsUpTo(read.segment(), read.offset()));
+    }
+
+    void forget(int shard) {
+        tables.remove(shard);
+    }
+
+    /** Packs overlap only after a crash or a race, so the first key is nearly always the one. */
+    private CompletableFuture<Optional<Extent>> search(Messages.ReadUploads read, String startAfter) {
+        return store.list(Keys.packs(read.segment().shard()), startAfter).thenCompose(page -> {
+            Optional<Keys.Pack> candidate = page.items().stream()
+                    .flatMap(item -> Keys.parsePack(item.key()).stream())
+                    .filter(pack -> pack.mayHold(read.segment(), read.offset()))
+                    .findFirst();
+            if (candidate.isEmpty()) {
+                return page.truncated()
+                        ? search(read, page.items().getLast().key())
+                        : completedFuture(Optional.empty());
+            }
+            String key = candidate.get().key();
+            return Table.fetch(store, key).thenCompose(table -> {
+                Optional<Extent> range =
+                        table.flatMap(found -> range(keep(read.segment().shard(), key, found), read));
+                return range.isPresent() ? completedFuture(range) : search(read, key);
+            });
+        });
+    }
+
+    private Map<SegmentId, Extents> keep(int shard, String key, Table table) {
+        Map<SegmentId, Extents> bySegment = new HashMap<>();
+        Extents.file(table, new StoredObject(key, table), bySegment);
+        Deque<Map<SegmentId, Extents>> kept = tablesOf(shard);
+        kept.addFirst(bySegment);
+        if (kept.size() > PACKS_KEPT_PER_SHARD) {
+            kept.removeLast();
+        }
+        return bySegment;
+    }
+
+    private Deque<Map<SegmentId, Extents>> tablesOf(int shard) {
+        if (tables.size() > SHARDS_KEPT) {
+            tables.pollFirstEntry();
+        }
+        return tables.computeIfAbsent(shard, key -> new ArrayDeque<>());
+    }
+
+    /** Consecutive runs of a segment lie side by side in a pack. */
+    private static Optional<Extent> range(Map<SegmentId, Extents> table, Messages.ReadUploads read) {
+        return Optional.ofNullable(table.get(read.segment()))
+                .flatMap(extents ->
+                        extents.from(read.offset(), read.limit(), read.maxBytes(), Integer.MAX_VALUE).stream()
+                                .reduce((left, right) -> new Extent(
+                                        left.offset(),
+                                        right.next(),
+                                        left.object(),
+                                        left.at(),
+                                        left.bytes() + right.bytes())));
+    }
+}

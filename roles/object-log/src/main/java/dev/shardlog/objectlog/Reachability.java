@@ -1,0 +1,53 @@
+package dev.shardlog.objectlog;
+
+import java.time.Duration;
+
+/**
+ * Whether one service answers this node. It counts ticks rather than time, so that a pause of this node is not blamed
+ * on the service, and it forgives slowly, so that shards do not move to and fro.
+ */
+final class Reachability {
+    static final Duration TICK = Duration.ofMillis(150);
+
+    private static final int TICKS_UNTIL_SILENT = 5;
+    private static final int PULSES_UNTIL_BACK = 20;
+
+    private int quietTicks;
+    private int pulsesOwed;
+    private boolean stalled;
+
+    boolean isSilent() {
+        return pulsesOwed > 0;
+    }
+
+    /** Whether it answers and can reach the store. */
+    boolean isWell() {
+        return !isSilent() && !stalled;
+    }
+
+    /** Notes that another probe is being sent, and returns whether too many have gone unanswered. */
+    boolean probed() {
+        boolean unanswered = quietTicks >= TICKS_UNTIL_SILENT;
+        if (unanswered) {
+            pulsesOwed = PULSES_UNTIL_BACK;
+        } else {
+            quietTicks++;
+        }
+        return unanswered;
+    }
+
+    /** Whether a probe is still to be answered, or the service is to be watched until it is well. */
+    boolean needsProbing() {
+        return quietTicks > 0 || !isWell();
+    }
+
+    void heard() {
+        quietTicks = 0;
+    }
+
+    void heard(Messages.Pulse pulse) {
+        heard();
+        stalled = pulse.stalled();
+        pulsesOwed = Math.max(0, pulsesOwed - 1);
+    }
+}

@@ -1,0 +1,258 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores one incarnation's batches in shared objects.
+ *
+ * <p>Uploads overlap and finish in any order. A batch whose upload is slow or has failed rides again in the next
+ * object, which costs bytes but no request. Riding is paid for by new bytes, so it cannot deepen a brownout by more
+ * than {@link ObjectTuning#carryRatio}.
+ */
+final class Uploader {
+    /** Hears the outcome of uploads. */
+    interface Listener {
+        /** These parts are durable, and any sealer will find them. */
+        void stored(List<Batch.Part> parts);
+
+        void fenced();
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+    private static final int MAX_UPLOADS = 64;
+    private static final int MAX_COPIES = 4;
+    private static final Duration STALL = Duration.ofSeconds(3);
+    private static final long MAX_BACKOFF_NS = 250_000_000;
+
+    private final ServiceContext context;
+    private final Loop loop;
+    private final ObjectTuning tuning;
+    private final Catalog catalog;
+    private final Fetcher fetcher;
+    private final Fences fences;
+    private final Listener listener;
+    private final Set<Batch> unconfirmed = new LinkedHashSet<>();
+    private final List<Table> undescribed = new ArrayList<>();
+    private @Nullable Batch filling;
+    private long unconfirmedBytes;
+    private long carryCreditBytes;
+    private long uploadingBytes;
+    private int uploads;
+    private long nextSequence;
+    private long nextFlushNs;
+    private boolean flushArmed;
+    private int failuresInARow;
+    private boolean awaitsStore;
+    private long awaitsSinceNs;
+    private boolean probing;
+
+    Uploader(ServiceContext context, Catalog catalog, Fetcher fetcher, Fences fences, Listener listener) {
+        this.context = context;
+        this.loop = context.loop();
+        this.tuning = context.tuning();
+        this.catalog = catalog;
+        this.fetcher = fetcher;
+        this.fences = fences;
+        this.listener = listener;
+        this.nextFlushNs = loop.nowNs();
+        this.carryCreditBytes = tuning.objectBytes();
+    }
+
+    boolean isFull() {
+        return unconfirmedBytes >= tuning.shareBytes();
+    }
+
+    /** Whether uploads have been tried for seconds, and none has succeeded. */
+    boolean isStalled() {
+        return awaitsStore && loop.hasElapsed(awaitsSinceNs, STALL);
+    }
+
+    void add(OpenSegment segment, Block block) {
+        if (filling == null || filling.bytes() >= tuning.objectBytes()) {
+            filling = new Batch();
+            unconfirmed.add(filling);
+        }
+        filling.add(segment, block);
+        unconfirmedBytes += block.size();
+        armFlush();
+    }
+
+    /** Writers leave a stalled service, so it has to find out for itself that the store is back. */
+    void probeIfStalled() {
+        if (isStalled() && unconfirmed.isEmpty() && !probing) {
+            probing = true;
+            loop.when(
+                    context.bucket().put(Keys.PROBE, new byte[1]),
+                    done -> {
+                        probing = false;
+                        storeAnswered();
+                    },
+                    failure -> probing = false);
+        }
+    }
+
+    private void armFlush() {
+        if (!flushArmed && !unconfirmed.isEmpty()) {
+            flushArmed = true;
+            loop.schedule(Duration.ofNanos(Math.max(0, nextFlushNs - loop.nowNs())), this::flush);
+        }
+    }
+
+    private void flush() {
+        flushArmed = false;
+        unconfirmed.stream().filter(batch -> !batch.isWanted()).toList().forEach(this::forget);
+        long gapNs = tuning.flushGapNs(context.liveServices());
+        boolean hasRoom = uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes();
+        List<Batch> cargo = hasRoom ? chooseCargo() : List.of();
+        if (!cargo.isEmpty()) {
+            upload(cargo);
+        }
+        if (!cargo.isEmpty() || !unconfirmed.isEmpty()) {
+            long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
+            nextFlushNs = loop.nowNs() + Math.max(gapNs, backoffNs);
+        }
+        armFlush();
+    }
+
+    /** First what has no copy in flight, then what is overdue, each oldest first. */
+    private List<Batch> chooseCargo() {
+        List<Batch> cargo = new ArrayList<>();
+        long bytes = 0;
+        for (Batch batch : unconfirmed) {
+            if (batch.copiesInFlight() == 0 && bytes < tuning.objectBytes()) {
+                cargo.add(batch);
+                bytes += batch.bytes();
+            }
+        }
+        for (Batch batch : unconfirmed) {
+            if (isOverdue(batch)
+                    && bytes + batch.bytes() <= tuning.objectBytes()
+                    && batch.bytes() <= carryCreditBytes) {
+                cargo.add(batch);
+                bytes += batch.bytes();
+                carryCreditBytes -= batch.bytes();
+            }
+        }
+        return cargo;
+    }
+
+    private boolean isOverdue(Batch batch) {
+        return batch.copiesInFlight() > 0
+                && batch.copiesInFlight() < MAX_COPIES
+                && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
+    }
+
+    private void upload(List<Batch> cargo) {
+        List<Batch.Part> parts = new ArrayList<>();
+        for (Batch batch : cargo) {
+            parts.addAll(batch.wanted());
+            batch.sent(loop.nowNs());
+            if (batch.equals(filling)) {
+                filling = null;
+            }
+        }
+        // In shard order, so that compaction gets a group of shards in one range.
+        parts.sort(
+                Comparator.comparing((Batch.Part part) -> part.segment().id()).thenComparingLong(Batch.Part::offset));
+        Table table =
+                new Table(nextSequence++, parts.stream().map(Batch.Part::run).toList());
+        ByteBuffer object = table.allocateObject();
+        parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(object)));
+        put(table, object.array(), cargo);
+    }
+
+    private void put(Table table, byte[] object, List<Batch> cargo) {
+        uploads++;
+        uploadingBytes += object.length;
+        if (!awaitsStore) {
+            awaitsStore = true;
+            awaitsSinceNs = loop.nowNs();
+        }
+        CompletableFuture<Boolean> fenced = context.bucket()
+                .put(Keys.shared(catalog.incarnation(), table.sequence()), object)
+                .thenCompose(done -> {
+                    storeAnswered();
+                    fetcher.remember(catalog.add(table), object);
+                    describe(table);
+                    return fences.check(catalog.incarnation());
+                })
+                .whenComplete((answer, error) -> {
+                    uploads--;
+                    uploadingBytes -= object.length;
+                });
+        loop.when(
+                fenced,
+                isFenced -> {
+                    if (isFenced) {
+                        listener.fenced();
+                    } else {
+                        confirm(cargo);
+                    }
+                },
+                failure -> {
+                    if (++failuresInARow == 10) {
+                        LOG.warn("uploads keep failing: {}", failure.getMessage());
+                    }
+                    cargo.forEach(Batch::copyFailed);
+                });
+    }
+
+    private void storeAnswered() {
+        awaitsStore = false;
+        failuresInARow = 0;
+    }
+
+    private void confirm(List<Batch> cargo) {
+        List<Batch.Part> parts = new ArrayList<>();
+        for (Batch batch : cargo) {
+            if (unconfirmed.contains(batch)) {
+                parts.addAll(batch.wanted());
+                carryCreditBytes =
+                        Math.min(tuning.objectBytes(), carryCreditBytes + (long) (batch.bytes() * tuning.carryRatio()));
+                forget(batch);
+            }
+        }
+        if (!parts.isEmpty()) {
+            listener.stored(parts);
+        }
+    }
+
+    private void forget(Batch batch) {
+        unconfirmed.remove(batch);
+        unconfirmedBytes -= batch.bytes();
+        batch.clear();
+        if (batch.equals(filling)) {
+            filling = null;
+        }
+    }
+
+    /** A directory only saves a later survey many requests, so one that fails is not sent again. */
+    private void describe(Table table) {
+        undescribed.add(table);
+        if (undescribed.size() < tuning.directoryObjects()) {
+            return;
+        }
+        undescribed.sort(Comparator.comparingLong(Table::sequence));
+        Keys.Directory directory = Keys.directory(
+                catalog.incarnation(),
+                undescribed.getFirst().sequence(),
+                undescribed.getLast().sequence());
+        loop.when(
+                context.bucket().put(directory.key(), Table.joinDirectory(undescribed)),
+                done -> catalog.add(directory),
+                failure -> {});
+        undescribed.clear();
+    }
+}

@@ -1,0 +1,24 @@
+/**
+ * A backend that keeps segments in an object store.
+ *
+ * <p>Writers and readers hold an {@link dev.shardlog.objectlog.ObjectBackend}. It keeps a {@code ServiceLink} to each
+ * service, which batches the blocks of every {@code ObjectAppender} and watches the service's {@code Reachability}.
+ *
+ * <p>{@link dev.shardlog.objectlog.ObjectLog} is the service. It has no disk.
+ *
+ * <ul>
+ *   <li><b>Append.</b> {@code Intake} puts each segment's blocks in order, {@code Uploader} stores many segments in
+ *       one object, and {@code Fences} is asked before anything is confirmed.
+ *   <li><b>Find.</b> Every object starts with a {@code Table}. A {@code Catalog} holds the tables of one incarnation's
+ *       shared objects, and a {@code Survey} rebuilds it from the store.
+ *   <li><b>Read.</b> {@code SegmentReader} looks in the catalog and then asks {@code PackFinder}; {@code Fetcher} gets
+ *       the bytes.
+ *   <li><b>Clean.</b> {@code Janitor} deletes what is dead, {@code Compactor} regroups what lives long into packs of
+ *       one shard, and {@code PackSweeper} deletes those.
+ * </ul>
+ *
+ * <p>One rule makes every race between these safe: an object is deleted only when each run in it is dead, lies beyond
+ * a recorded end, or belongs to an ended segment and is stored in a pack. So nothing that an open segment's tail could
+ * rest on is ever deleted, not even a second copy, and cleanup needs no lock and no fence.
+ */
+package dev.shardlog.objectlog;
