@@ -50,8 +50,8 @@ final class Intake implements Uploader.Listener {
     }
 
     long incarnation() {
- return incarnation;
- }
+        return incarnation;
+    }
 
     boolean isStalled() {
         return uploader.isStalled();
@@ -113,9 +113,9 @@ final class Intake implements Uploader.Listener {
 
     /** Confirms nothing more. */
     void retire() {
-            segments.values().forEach(OpenSegment::seal);
-            waiting.forEach(append -> append.answer.completeExceptionally(over()));
-            waiting.clear();
+        segments.values().forEach(OpenSegment::seal);
+        waiting.forEach(append -> append.answer.completeExceptionally(over()));
+        waiting.clear();
     }
 
     private OpenSegment segment(SegmentId id) {

@@ -77,7 +77,9 @@ public final class ObjectLog {
 
     private void renew(long fenced) {
         if (fenced == context.presence().incarnation()) {
-            LOG.warn("{} was fenced while it was silent, and carries on as a new incarnation", context.presence().name());
+            LOG.warn(
+                    "{} was fenced while it was silent, and carries on as a new incarnation",
+                    context.presence().name());
             context.presence().renew();
         }
     }

@@ -71,7 +71,7 @@ final class PackDraft {
     String allocate(long nonce) {
         Table table = new Table(nonce, runs);
         tableBytes = table.bytes();
-        contents = table.allocateObject().array();
+        contents = table.allocateObject();
         return Keys.pack(table);
     }
 

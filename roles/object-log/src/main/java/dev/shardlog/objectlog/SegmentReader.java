@@ -7,13 +7,13 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.objectlog.Messages.ReadUploads;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,17 +90,16 @@ final class SegmentReader {
         if (context.registry().fate(read.segment()) instanceof Fate.Ended) {
             found = orElse(found, () -> fromPacks(read));
         }
-        // A survey that fails on some other object may still have found this one.
-        found = orElse(
-                found,
-                () -> survey.refresh()
-                        .handle((done, error) -> error == null
-                                ? fromShared(survey.catalog(), read)
-                                : orElse(
-                                        fromShared(survey.catalog(), read),
-                                        () -> CompletableFuture.<List<Block>>failedFuture(error)))
-                        .thenCompose(Function.identity()));
+        found = orElse(found, () -> afterSurvey(survey, read));
         return orElse(found, () -> fromPacks(read));
+    }
+
+    /** A survey that fails on some other object may still have found this one. */
+    private CompletableFuture<List<Block>> afterSurvey(Survey survey, ReadUploads read) {
+        CompletableFuture<Done> surveyed = survey.refresh();
+        return orElse(
+                surveyed.exceptionally(error -> Done.DONE).thenCompose(done -> fromShared(survey.catalog(), read)),
+                () -> surveyed.thenApply(done -> List.of()));
     }
 
     private static CompletableFuture<List<Block>> orElse(

@@ -43,7 +43,7 @@ final class ServiceLink {
     private final Reachability reachability = new Reachability();
     private final Set<ObjectAppender> appenders = new LinkedHashSet<>();
     private final LinkedHashSet<ObjectAppender> ready = new LinkedHashSet<>();
-    private final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+    private final Set<Consumer<Failure>> calls = new LinkedHashSet<>();
     private final Trigger flushing;
     private List<SegmentId> closed = new ArrayList<>();
     private Registry.@Nullable Server server;
@@ -114,9 +114,10 @@ final class ServiceLink {
     /** A call that may take long, but fails as soon as the service falls silent. */
     <R> CompletableFuture<R> call(Address address, Request<R> request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        calls.add(result);
-        loop.when(network.call(address, request, timeout), result::complete, result::completeExceptionally);
-        return result.whenComplete((answer, error) -> calls.remove(result));
+        Consumer<Failure> abort = result::completeExceptionally;
+        calls.add(abort);
+        loop.when(network.call(address, request, timeout), result::complete, abort);
+        return result.whenComplete((answer, error) -> calls.remove(abort));
     }
 
     void tick() {
@@ -126,7 +127,7 @@ final class ServiceLink {
         }
         if (reachability.probed()) {
             Failure silence = Failure.unknown(holder.name() + " does not answer");
-            List.copyOf(calls).forEach(call -> call.completeExceptionally(silence));
+            List.copyOf(calls).forEach(abort -> abort.accept(silence));
         }
         loop.when(
                 network.call(server.address(), new ProbeUploader(), PROBE_TIMEOUT), reachability::heard, failure -> {});

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,9 +52,9 @@ record Table(long sequence, List<Run> runs) {
         return runs.stream().mapToInt(Run::bytes).reduce(bytes(), Math::addExact);
     }
 
-    /** A buffer for the whole object, positioned where the first run's blocks go. */
-    ByteBuffer allocateObject() {
-        return ByteBuffer.allocate(objectBytes()).put(encode());
+    /** An array for the whole object, with the table in place. */
+    byte[] allocateObject() {
+        return Arrays.copyOf(encode(), objectBytes());
     }
 
     private byte[] encode() {

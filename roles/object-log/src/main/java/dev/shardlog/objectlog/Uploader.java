@@ -168,9 +168,10 @@ final class Uploader {
                 Comparator.comparing((Batch.Part part) -> part.segment().id()).thenComparingLong(Batch.Part::offset));
         Table table =
                 new Table(nextSequence++, parts.stream().map(Batch.Part::run).toList());
-        ByteBuffer object = table.allocateObject();
-        parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(object)));
-        put(table, object.array(), cargo);
+        byte[] object = table.allocateObject();
+        ByteBuffer body = ByteBuffer.wrap(object).position(table.bytes());
+        parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(body)));
+        put(table, object, cargo);
     }
 
     private void put(Table table, byte[] object, List<Batch> cargo) {

@@ -1,5 +1,7 @@
 package dev.shardlog.objectlog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Presence;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 
 /** Object-log services and their store, in a simulated world. */
 final class Services implements LogletConformance.Servers {
@@ -62,7 +63,9 @@ final class Services implements LogletConformance.Servers {
 
     @Override
     public long storedBytes() {
-        return bucket.objects().values().stream().mapToLong(object -> object.length).sum();
+        return bucket.objects().values().stream()
+                .mapToLong(object -> object.length)
+                .sum();
     }
 
     private void start(String name) {
