@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 final class Feed {
     private static final int MAX_POLLS = 10_000;
 
-    private final Loop loop;
     private final int capacity;
     private final ArrayDeque<Command> recent = new ArrayDeque<>();
     private final Trigger wake;
@@ -28,7 +27,6 @@ final class Feed {
     private int polls;
 
     Feed(Loop loop, int capacity) {
-        this.loop = loop;
         this.capacity = capacity;
         this.wake = new Trigger(loop, Duration.ofMillis(1), this::answerPolls);
         loop.every(MetadataProtocol.POLL_HOLD, wake::request);

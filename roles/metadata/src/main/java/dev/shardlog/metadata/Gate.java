@@ -67,6 +67,7 @@ final class Gate {
     private final Set<Address> lost = new HashSet<>();
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
     private Duration handOverTimeout = SURVEY_TIMEOUT;
+    private Address source;
     private boolean copying;
     private boolean barrierFailed;
 
@@ -75,6 +76,7 @@ final class Gate {
         this.network = network;
         this.self = self;
         this.members = members;
+        this.source = self;
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
         standings.put(self, new Standing(stored.term(), stored.tip(), forgetful, false));
@@ -107,7 +109,7 @@ final class Gate {
 
     String waitingFor() {
         String obstacle = obstacle();
-        return obstacle != null ? obstacle : "a copy of the metadata log";
+        return obstacle != null ? obstacle : "a copy of the log from " + source;
     }
 
     private void survey() {
@@ -157,6 +159,7 @@ final class Gate {
     }
 
     private void copy(Address from, boolean barrier) {
+        source = from;
         copying = true;
         long startNs = loop.nowNs();
         loop.when(

@@ -1,11 +1,10 @@
 package dev.shardlog.metadata;
 
-import static dev.shardlog.runtime.Invariants.require;
-
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.Image.Snapshot;
+import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,7 +57,9 @@ final class ImageBuilder {
     }
 
     private void append(Entry entry) {
-        require(entry.index() == snapshot.index() + entries.size() + 1, "the metadata log has no gaps");
+        if (entry.index() != snapshot.index() + entries.size() + 1) {
+            throw Failure.invalid("the metadata log has a gap before entry " + entry.index());
+        }
         entries.add(entry);
     }
 

@@ -188,10 +188,7 @@ public final class MetadataMember {
         });
     }
 
-    private static Command checked(@Nullable Command command) {
-        if (command == null) {
-            throw Failure.invalid("the request holds no command");
-        }
+    private static Command checked(Command command) {
         int bytes = Wire.encode(command).length;
         if (bytes > MetadataProtocol.MAX_COMMAND_BYTES) {
             throw new Failure(

@@ -1,0 +1,237 @@
+package dev.shardlog.metadata;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.metadata.RaftTransport.RaftCall;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class GateTest {
+    private static void assertWaits(Rig rig, int member, String reason) {
+        rig.runMillis(20_000);
+        assertThat(rig.waitingFor(member)).contains(reason);
+        assertThat(rig.members[member].leads()).isFalse();
+    }
+
+    /** Leaves 50 writes on the leader and one follower, 20 on the other, and returns a copy of the first at 20. */
+    private static SimDisk writeAheadOfOneFollower(Rig rig, int ahead, int behind) {
+        MetadataClient client = rig.client();
+        rig.write(client, 0, 20);
+        rig.settle();
+        SimDisk old = rig.nodes[ahead].disk().copy();
+        Wires.Rule cutOff = rig.world.wires().isolate("m" + behind);
+        rig.write(client, 20, 50);
+        rig.nodes[rig.leader()].kill();
+        cutOff.lift();
+        assertThat(rig.members[behind].state().fences()).hasSize(20);
+        return old;
+    }
+
+    @Test
+    void anOldDiskAndALaggardDoNotElectALeaderThatLacksWrites() {
+        Rig rig = Rig.running(1, 3);
+        int leader = rig.leader();
+        int rolledBack = rig.follower(1);
+        int behind = rig.follower(2);
+        rig.start(rolledBack, writeAheadOfOneFollower(rig, rolledBack, behind));
+
+        assertWaits(rig, rolledBack, "an answer from m" + leader);
+        assertThat(rig.members[behind].leads()).isFalse();
+        assertThat(rig.world.await(rig.client().waitingFor()))
+                .containsEntry(rig.addresses.get(leader), "it does not answer")
+                .containsEntry(rig.addresses.get(rolledBack), rig.waitingFor(rolledBack))
+                .hasSize(3);
+
+        rig.restart(leader);
+        assertThat(rig.written()).isEqualTo(50);
+    }
+
+    @Test
+    void theRestGoOnOnceAnOperatorDeclaresAMemberLost() {
+        Rig rig = Rig.running(2, 3);
+        rig.write(rig.client(), 0, 30);
+        rig.all().forEach(rig::losePower);
+        rig.restart(0);
+        rig.restart(1);
+        assertWaits(rig, 0, "an answer from m2");
+
+        assertThat(rig.world.await(rig.client().declareLost(rig.addresses.get(2))))
+                .isEqualTo(rig.addresses.subList(0, 2));
+        assertThat(rig.written()).isEqualTo(30);
+
+        rig.start(2, rig.emptyDisk());
+        assertThat(rig.written()).isEqualTo(30);
+    }
+
+    @Test
+    void emptyMembersNeverMakeACluster() {
+        Rig rig = new Rig(3, 3);
+        rig.all().forEach(member -> rig.start(member, rig.emptyDisk()));
+        assertWaits(rig, 0, "every disk is empty");
+        assertThatThrownBy(() -> rig.world.await(rig.client().commit(Rig.CREATE)))
+                .hasMessageContaining("every disk is empty");
+    }
+
+    @Test
+    void twoEmptyDisksNeedAnOperator() {
+        Rig rig = Rig.running(4, 3);
+        rig.write(rig.client(), 0, 30);
+        rig.settle();
+        rig.start(0, rig.emptyDisk());
+        rig.start(1, rig.emptyDisk());
+        assertWaits(rig, 0, "empty or damaged");
+
+        rig.world.await(rig.client().declareLost(rig.addresses.get(0)));
+        assertThat(rig.written()).isEqualTo(30);
+    }
+
+    @Test
+    void aLoneMemberRestartsButNotPastDamage() {
+        Rig rig = Rig.running(5, 1);
+        rig.write(rig.client(), 0, 40);
+        rig.losePower(0);
+        rig.restart(0);
+        assertThat(rig.written()).isEqualTo(40);
+
+        rig.write(rig.client(), 40, 43);
+        rig.losePower(0);
+        rig.nodes[0].disk().flipBit(Store.FILE, rig.nodes[0].disk().usedBytes() - 200);
+        rig.restart(0);
+        assertWaits(rig, 0, "empty or damaged");
+    }
+
+    @Test
+    void aLeaderLetsAMemberInWhileAnotherIsDown() {
+        Rig rig = Rig.running(6, 5);
+        MetadataClient client = rig.client();
+        rig.write(client, 0, 40);
+        int wiped = rig.follower(1);
+        int third = rig.follower(3);
+        rig.nodes[rig.follower(2)].kill();
+        rig.start(wiped, rig.emptyDisk());
+        rig.settle();
+
+        rig.nodes[third].kill();
+        rig.write(client, 40, 50);
+        assertThat(rig.members[wiped].state().fences()).hasSizeGreaterThanOrEqualTo(49);
+    }
+
+    @Test
+    @Tag("trap-40")
+    void aDeposedLeaderNeitherLetsAnOldDiskInNorServesAStaleRead() {
+        Rig rig = Rig.running(7, 3);
+        int deposed = rig.leader();
+        int rolledBack = rig.follower(1);
+        String other = "m" + rig.follower(2);
+        SimNode cutOffNode = rig.world.start("cut-off");
+        MetadataClient cutOff = rig.client(cutOffNode);
+        rig.write(cutOff, 0, 5);
+        rig.settle();
+        SimDisk old = rig.nodes[rolledBack].disk().copy();
+        rig.nodes[deposed].pause();
+        Wires.Rule unheard = rig.world.wires().isolate("m" + deposed);
+        cutOffNode.pause();
+        rig.write(rig.client(), 5, 10);
+
+        Wires.Rule partition = rig.world.wires().isolate(other);
+        unheard.lift();
+        rig.start(rolledBack, old);
+        rig.nodes[deposed].resume();
+        cutOffNode.resume();
+        CompletableFuture<ClusterState> read = cutOff.sync();
+        CompletableFuture<ClusterState> write = cutOff.commit(new Command.Fence(99));
+        rig.runMillis(200);
+        assertThat(rig.members[deposed].leads())
+                .as("it still believes that it leads")
+                .isTrue();
+
+        assertWaits(rig, rolledBack, other);
+        assertThat(read).isCompletedExceptionally();
+        assertThat(write).isCompletedExceptionally();
+        partition.lift();
+        assertThat(rig.written()).isEqualTo(10);
+    }
+
+    @Test
+    void aMemberCannotVoteAgainInTheTermThatItAdopts() {
+        Rig rig = Rig.running(8, 3);
+        SimNode probe = rig.world.start("probe");
+        int wiped = rig.follower(1);
+        Address candidate = rig.addresses.get(rig.follower(2));
+        int term = rig.world
+                .await(probe.network().call(candidate, new Gate.SurveyMember(rig.addresses), Duration.ofSeconds(1)))
+                .term();
+        rig.world
+                .wires()
+                .drop(message -> message.request() instanceof RaftCall
+                        && message.from().startsWith("m")
+                        && !message.answer()
+                        && message.to().equals("m" + wiped));
+        rig.start(wiped, rig.emptyDisk());
+        rig.runMillis(100);
+
+        Function<Integer, PeerMessage> ask = in -> requireNonNull(rig.world
+                .await(probe.network()
+                        .call(
+                                rig.addresses.get(wiped),
+                                new RaftCall(candidate, new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
+                                Duration.ofSeconds(1)))
+                .reply());
+        assertThat(ask.apply(term)).isEqualTo(new PeerMessage.Vote(term, false));
+        assertThat(ask.apply(term + 1)).isEqualTo(new PeerMessage.Vote(term + 1, true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    @Tag("trap-39")
+    void aSwitchOrderSurvivesPowerLossEverywhereAndOneLostDisk(int wiped) {
+        Rig rig = Rig.running(9, 3);
+        MetadataClient client = rig.client();
+        rig.world.await(client.commit(new Command.Switch(7, 0, "objects", List.of(0, 1, 2, 3))));
+        Wires.Rule behind = rig.world.wires().isolate("m" + rig.follower(1));
+        ClusterState acknowledged = rig.world.await(client.commit(new Command.Clear(1, List.of(0, 1))));
+        rig.all().forEach(rig::losePower);
+        assertThat(behind.hits()).isPositive();
+        behind.lift();
+
+        rig.all().forEach(member -> rig.start(member, member == wiped ? rig.emptyDisk() : rig.nodes[member].disk()));
+        rig.settle();
+        assertThat(rig.world.await(rig.client().sync())).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void membersThatListOtherMembersAreNotCounted() {
+        Rig rig = Rig.running(10, 3);
+        rig.nodes[2].kill();
+        SimNode node = rig.world.start("m2", rig.nodes[2].disk());
+        List<Address> others = List.of(rig.addresses.get(0), node.address(), World.addressOf("m9"));
+        MetadataMember member =
+                new MetadataMember(node, node.network(), node.disk(), node.address(), others, Rig.SMALL);
+        rig.runMillis(1000);
+        assertThat(member.condition().waitingFor()).contains("it lists other members");
+    }
+
+    @Test
+    void aClusterIsCreatedOnce() {
+        SimDisk disk = new Rig(11, 1).emptyDisk();
+        MetadataMember.create(disk, Rig.CREATE);
+        assertThatThrownBy(() -> MetadataMember.create(disk, Rig.CREATE))
+                .hasMessageContaining("holds a cluster already");
+    }
+}

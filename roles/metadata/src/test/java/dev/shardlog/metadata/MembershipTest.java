@@ -1,0 +1,148 @@
+package dev.shardlog.metadata;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.SimNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class MembershipTest {
+    private final Rig rig = Rig.running(1, 3);
+    private final MetadataClient observer = rig.client();
+    private final List<SimNode> nodes = new ArrayList<>();
+    private final List<Membership> writers =
+            IntStream.range(0, 6).mapToObj(this::start).toList();
+
+    private Membership start(int number) {
+        SimNode node = rig.world.start("w" + number);
+        nodes.add(node);
+        return new Membership(
+                node,
+                rig.client(node),
+                new Member(node.name(), Role.WRITER, "a", "", node.address(), "", 0, Liveness.UP));
+    }
+
+    private Member listed(int number) {
+        return requireNonNull(observer.state().members().get("w" + number));
+    }
+
+    private long warmUp() {
+        rig.runMillis(6000);
+        assertThat(observer.state().members().values()).hasSize(6).allMatch(Member::up);
+        return observer.state().version();
+    }
+
+    @Test
+    void aSilentNodeIsDownWithinASecondAndUpWhenItSpeaks() {
+        warmUp();
+        nodes.getFirst().pause();
+        rig.runMillis(550);
+        assertThat(listed(0).up()).isTrue();
+        rig.runMillis(300);
+        assertThat(listed(0).liveness()).isEqualTo(Liveness.DOWN);
+        assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w0"));
+
+        nodes.getFirst().resume();
+        rig.runMillis(50);
+        assertThat(listed(0).up()).isTrue();
+        assertThat(listed(0).incarnation()).isEqualTo(writers.getFirst().incarnation());
+    }
+
+    @Test
+    void heartbeatsCarryConditionsAndStayOutOfTheLog() {
+        long version = warmUp();
+        Condition condition = new Condition("", Map.of("stored_bytes", 1L << 40));
+        writers.getFirst().report(condition);
+        rig.runMillis(5000);
+        assertThat(rig.world.await(observer.conditions()))
+                .hasSize(6)
+                .containsEntry("w0", condition)
+                .containsEntry("w1", Condition.STARTING);
+        assertThat(observer.state().version()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 550, 800, 5000})
+    void aPausedLeaderGetsNobodyJudged(int millis) {
+        long version = warmUp();
+        SimNode leader = rig.nodes[rig.leader()];
+        leader.pause();
+        rig.runMillis(millis);
+        leader.resume();
+        rig.runMillis(5000);
+        assertThat(observer.state().version()).isEqualTo(version);
+    }
+
+    @Test
+    void manySilentAtOnceGetLonger() {
+        long version = warmUp();
+        nodes.subList(0, 4).forEach(SimNode::pause);
+        rig.runMillis(2000);
+        assertThat(observer.state().version()).isEqualTo(version);
+        rig.runMillis(1000);
+        assertThat(observer.state().members().values()).filteredOn(Member::up).hasSize(2);
+    }
+
+    @Test
+    void aNodeThatHasJustJoinedGetsLonger() {
+        rig.runMillis(500);
+        nodes.getFirst().pause();
+        rig.runMillis(2000);
+        assertThat(listed(0).up()).isTrue();
+        rig.runMillis(1000);
+        assertThat(listed(0).up()).isFalse();
+    }
+
+    @Test
+    void aNodeThatDiesWithTheLeaderIsJudgedByTheNext() {
+        warmUp();
+        nodes.getFirst().kill();
+        rig.nodes[rig.leader()].kill();
+        rig.runMillis(2500);
+        assertThat(observer.state().members().values())
+                .filteredOn(member -> !member.up())
+                .containsExactly(listed(0));
+    }
+
+    @Test
+    void aRestartARenewalAndALossEachJoinAsANewRun() {
+        warmUp();
+        List<Long> before = writers.stream().map(Membership::incarnation).toList();
+        nodes.getFirst().kill();
+        List<Membership> runs = List.of(start(0), writers.get(1), writers.get(2));
+        writers.get(1).renew();
+        rig.world.await(observer.commit(new Command.Judge("w2", before.get(2), Liveness.LOST)));
+        rig.runMillis(500);
+
+        for (int number = 0; number < 3; number++) {
+            assertThat(listed(number).incarnation())
+                    .isEqualTo(runs.get(number).incarnation())
+                    .isNotIn(before);
+            assertThat(listed(number).up()).isTrue();
+        }
+    }
+
+    @Test
+    void aNodeTakesItsNameBackFromAnotherRun() {
+        warmUp();
+        long displaced = listed(0).incarnation();
+        rig.world.await(observer.commit(new Command.Join(listed(0).with(42, Liveness.UP), displaced)));
+        rig.runMillis(500);
+        assertThat(listed(0).incarnation())
+                .isEqualTo(writers.getFirst().incarnation())
+                .isNotIn(displaced, 42L);
+    }
+}
