@@ -1,0 +1,52 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.objectstore.Messages.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Several nodes' pages of one span, side by side.
+ *
+ * @param rows in key order, as far as every page reaches
+ * @param resumeAfter where the next span starts, or null if there is no more
+ */
+record Comparison(List<Row> rows, @Nullable String resumeAfter) {
+    /**
+     * What the nodes have for one key.
+     *
+     * @param byNode leaves out the nodes that have nothing
+     */
+    record Row(Entry newest, Map<Integer, Entry> byNode) {
+        long copies() {
+            return byNode.values().stream().filter(newest::equals).count();
+        }
+    }
+
+    static Comparison of(Map<Integer, Page> pages) {
+        NavigableMap<String, Map<Integer, Entry>> byKey = new TreeMap<>(Entry.KEY_ORDER);
+        String reach = null;
+        for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
+            List<Entry> entries = answer.getValue().entries();
+            for (Entry entry : entries) {
+                byKey.computeIfAbsent(entry.key(), key -> new TreeMap<>()).put(answer.getKey(), entry);
+            }
+            if (answer.getValue().truncated()
+                    && (reach == null
+                            || Entry.KEY_ORDER.compare(entries.getLast().key(), reach) < 0)) {
+                reach = entries.getLast().key();
+            }
+        }
+        List<Row> rows = new ArrayList<>();
+        for (Map<Integer, Entry> byNode : (reach == null ? byKey : byKey.headMap(reach, true)).values()) {
+            Entry newest = byNode.values().stream()
+                    .reduce((one, other) -> one.newerThan(other) ? one : other)
+                    .orElseThrow();
+            rows.add(new Row(newest, byNode));
+        }
+        return new Comparison(rows, reach);
+    }
+}

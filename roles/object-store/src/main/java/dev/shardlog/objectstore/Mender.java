@@ -1,0 +1,210 @@
+package dev.shardlog.objectstore;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.objectstore.Comparison.Row;
+import dev.shardlog.objectstore.Messages.Page;
+import dev.shardlog.objectstore.Messages.Span;
+import dev.shardlog.objectstore.Messages.Standing;
+import dev.shardlog.objectstore.Messages.StoreScan;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares this node with all the others, over and over, and copies what it lacks. The first complete pass is the
+ * catch-up that every start needs, since the disk may be old. Later ones restore third copies, raise the horizon and
+ * remove tombstones.
+ */
+final class Mender {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    /** Keeps the share of time spent comparing about level as the store grows. */
+    private static final Duration PAUSE_PER_KEY = Duration.ofNanos(50_000);
+
+    private static final int PARALLEL_COPIES = 4;
+
+    private final Loop loop;
+    private final Peers peers;
+    private final Shelf shelf;
+    private final Replica replica;
+    private final StoreTuning tuning;
+    private final long run;
+    private String waitingFor = "catching up with the other object stores";
+    private long nextFloor;
+
+    Mender(Loop loop, Peers peers, Shelf shelf, Replica replica, StoreTuning tuning) {
+        this.loop = loop;
+        this.peers = peers;
+        this.shelf = shelf;
+        this.replica = replica;
+        this.tuning = tuning;
+        this.run = loop.random().nextLong() | 1;
+        loop.execute(this::startPass);
+    }
+
+    /** Empty if this node has caught up, and its last pass left nothing to copy. */
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    private void startPass() {
+        Pass pass = new Pass();
+        loop.when(
+                pass.compareAfter("").thenCompose(done -> pass.finish()),
+                done -> {
+                    replica.setCaughtUp();
+                    waitingFor = "";
+                    replica.raiseFloor(nextFloor);
+                    nextFloor = pass.clock;
+                    loop.schedule(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(shelf.size())), this::startPass);
+                },
+                failure -> {
+                    if (pass.recovering || pass.copyFailure != null) {
+                        waitingFor = (pass.recovering ? "catching up: " : "restoring copies: ") + failure.getMessage();
+                    }
+                    loop.schedule(pass.recovering ? RETRY_PAUSE : tuning.passPause(), this::startPass);
+                });
+    }
+
+    private final class Pass {
+        final boolean recovering = !replica.isCaughtUp();
+        long clock;
+
+        @Nullable
+        Failure copyFailure;
+
+        /** What this pass will have covered. It is fixed by the first pages, before anything is compared. */
+        private long reach = -1;
+
+        CompletableFuture<Done> compareAfter(String after) {
+            StoreScan scan = new StoreScan(recovering ? run : 0, new Span("", after, tuning.pageEntries()));
+            return Futures.all(IntStream.range(0, peers.count())
+                            .mapToObj(node -> peers.call(node, scan)
+                                    .exceptionallyCompose(error -> failedFuture(Failure.retryable(
+                                            "waiting for the object store at " + peers.address(node)))))
+                            .toList())
+                    .thenCompose(this::compare);
+        }
+
+        private CompletableFuture<Done> compare(List<Page> pages) {
+            List<Standing> standings = pages.stream().map(Page::standing).toList();
+            checkCanProceed(standings);
+            if (reach < 0) {
+                clock = standings.stream().mapToLong(Standing::clock).max().orElseThrow();
+                reach = recovering
+                        ? standings.stream().mapToLong(Standing::horizon).max().orElseThrow()
+                        : pages.stream().mapToLong(Page::floor).min().orElseThrow();
+                if (recovering) {
+                    replica.raiseFloor(clock); // An earlier run may have promised a floor this high.
+                }
+            }
+            Map<Integer, Page> byNode = new TreeMap<>();
+            pages.forEach(page -> byNode.put(byNode.size(), page));
+            Comparison comparison = Comparison.of(byNode);
+            Deque<List<Entry>> batches = plan(comparison.rows(), standings);
+            String resumeAfter = comparison.resumeAfter();
+            return Futures.all(IntStream.range(0, PARALLEL_COPIES)
+                            .mapToObj(lane -> copyAll(batches))
+                            .toList())
+                    .thenCompose(copied -> resumeAfter == null ? Done.now() : compareAfter(resumeAfter));
+        }
+
+        private void checkCanProceed(List<Standing> standings) {
+            if (standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
+                throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
+                        + " has lost objects; restore a disk, or create the store");
+            }
+            if (peers.count() == 1 && !shelf.unreadable().isEmpty()) {
+                throw Failure.retryable("there is no other copy of the damaged files " + shelf.unreadable()
+                        + "; restore them, or delete them to accept their loss");
+            }
+            if (!recovering && !standings.stream().allMatch(Standing::caughtUp)) {
+                throw Failure.retryable("a peer is catching up");
+            }
+        }
+
+        /** Drops what is needless here, and returns what is lacking: each object alone, and the tombstones together. */
+        private Deque<List<Entry>> plan(List<Row> rows, List<Standing> standings) {
+            Deque<List<Entry>> batches = new ArrayDeque<>();
+            List<Entry> tombstones = new ArrayList<>();
+            for (Row row : rows) {
+                Entry newest = row.newest();
+                if (!peers.holds(peers.self(), newest.key())) {
+                    continue;
+                }
+                if (newest.live() ? isRevenant(row, standings) : isSpent(row, standings)) {
+                    shelf.drop(newest);
+                } else if (newest.newerThan(shelf.get(newest.key())) && (recovering || newest.version() <= reach)) {
+                    if (newest.live()) {
+                        batches.add(List.of(newest));
+                    } else {
+                        tombstones.add(newest);
+                    }
+                }
+            }
+            if (!batches.isEmpty() && !recovering) {
+                waitingFor = "restoring copies";
+            }
+            if (!tombstones.isEmpty()) {
+                batches.add(tombstones);
+            }
+            return batches;
+        }
+
+        /**
+         * Whether an old disk has brought back an object whose tombstone is gone. It takes two witnesses, since one
+         * could have lost the file.
+         */
+        private boolean isRevenant(Row row, List<Standing> standings) {
+            return witnesses(row, standings) == 2
+                    && row.byNode().keySet().stream()
+                            .noneMatch(node -> standings.get(node).caughtUp());
+        }
+
+        /** Whether a tombstone has done its work: no holder has anything older, or will take it. */
+        private boolean isSpent(Row row, List<Standing> standings) {
+            return row.newest().version() <= shelf.horizon()
+                    && row.copies() + witnesses(row, standings) == peers.copies();
+        }
+
+        /** The holders that have nothing for the key, and whose horizon says that this is right. */
+        private long witnesses(Row row, List<Standing> standings) {
+            return IntStream.range(0, peers.count())
+                    .filter(node -> peers.holds(node, row.newest().key())
+                            && !row.byNode().containsKey(node)
+                            && standings.get(node).horizon() >= row.newest().version())
+                    .count();
+        }
+
+        /** One copy that cannot be made does not hold up the others. */
+        private CompletableFuture<Done> copyAll(Deque<List<Entry>> batches) {
+            List<Entry> batch = batches.poll();
+            if (batch == null) {
+                return Done.now();
+            }
+            return replica.obtain(batch)
+                    .exceptionally(error -> {
+                        copyFailure = Failure.of(error);
+                        return Done.DONE;
+                    })
+                    .thenComposeAsync(tried -> copyAll(batches), loop);
+        }
+
+        CompletableFuture<Done> finish() {
+            return copyFailure != null
+                    ? failedFuture(copyFailure)
+                    : shelf.raiseHorizon(Math.min(reach, replica.settledFloor()));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the store's nodes say to each other. {@link Replica} explains tokens, floors and horizons. */
+final class Messages {
+    private Messages() {}
+
+    /** Asks how a node stands. */
+    record StoreHello() implements Request<Standing> {}
+
+    /**
+     * How a node stands.
+     *
+     * @param blank whether its disk has neither been created nor caught up
+     * @param clock the highest version that it has heard of
+     */
+    record Standing(long token, boolean caughtUp, boolean blank, long clock, long horizon) {}
+
+    /** Stores one new object, or any number of new tombstones, of one version. */
+    record StoreWrite(long token, List<Entry> entries, byte[] contents) implements Request<Done> {}
+
+    /** Makes a node hold these entries or newer ones, fetching the objects that it lacks. */
+    record StoreAdopt(long token, List<Entry> entries) implements Request<Done> {}
+
+    /** Asks a node that is caught up for its entries, on behalf of a client. */
+    record StoreLookup(long token, Span span) implements Request<Page> {}
+
+    /**
+     * Asks a node in any state for its entries, on behalf of a peer that compares itself with it.
+     *
+     * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
+     */
+    record StoreScan(long recoveringRun, Span span) implements Request<Page> {}
+
+    /** The first {@code limit} keys that start with {@code prefix} and sort after {@code after}. */
+    record Span(String prefix, String after, int limit) {}
+
+    /** A span's entries. Only a scan tells the floor. */
+    record Page(Standing standing, long floor, List<Entry> entries, boolean truncated) {}
+
+    /** Reads part of one version of an object. */
+    record StoreFetch(Entry entry, int offset, int length) implements Request<Fetched> {}
+
+    /**
+     * The bytes asked for, or else what has replaced the object.
+     *
+     * @param bytes empty if there is a {@code newer} entry
+     */
+    record Fetched(byte[] bytes, @Nullable Entry newer) {}
+}

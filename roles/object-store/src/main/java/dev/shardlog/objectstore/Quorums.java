@@ -1,0 +1,210 @@
+package dev.shardlog.objectstore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.objectstore.Messages.Span;
+import dev.shardlog.objectstore.Messages.Standing;
+import dev.shardlog.objectstore.Messages.StoreAdopt;
+import dev.shardlog.objectstore.Messages.StoreHello;
+import dev.shardlog.objectstore.Messages.StoreLookup;
+import dev.shardlog.objectstore.Messages.StoreWrite;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
+/**
+ * Carries out clients' requests, on any node and with no leader. Each key is a register in the manner of Attiya,
+ * Bar-Noy and Dolev: a write takes a version above a quorum's clocks, and a read shows an entry only once it is on two
+ * disks. Every round waits for all nodes but one, so one slow node costs nothing.
+ */
+final class Quorums {
+    /** Part of an object. */
+    record Part(Entry entry, int offset, byte[] bytes) {}
+
+    /** Which bytes of an object to read. */
+    record Range(int offset, int length) {}
+
+    /** Live entries in key order. It is truncated only if it has some. */
+    record Listing(List<Entry> entries, boolean truncated) {}
+
+    private static final int ATTEMPTS = 3;
+
+    private final Loop loop;
+    private final Peers peers;
+    private final long[] tokens;
+    private long lastVersion;
+
+    Quorums(Loop loop, Peers peers) {
+        this.loop = loop;
+        this.peers = peers;
+        this.tokens = new long[peers.count()];
+    }
+
+    CompletableFuture<Entry> put(String key, byte[] contents, int checksum) {
+        return drawVersion().thenCompose(version -> {
+            Entry entry = new Entry(key, version, contents.length, checksum, loop.wallMicros() / 1000);
+            return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
+                    .thenApply(done -> entry);
+        });
+    }
+
+    CompletableFuture<Done> delete(List<String> keys) {
+        return drawVersion()
+                .thenCompose(version -> spread(
+                        keys.stream().map(key -> Entry.tombstone(key, version)).toList(),
+                        (token, held) -> new StoreWrite(token, held, new byte[0])));
+    }
+
+    /** Reads the range that {@code choose} picks, given the object's size. */
+    CompletableFuture<Optional<Part>> get(String key, IntFunction<Range> choose) {
+        return get(key, choose, ATTEMPTS);
+    }
+
+    private CompletableFuture<Optional<Part>> get(String key, IntFunction<Range> choose, int attempts) {
+        return lookUp(new Span(key, "", 1)).thenCompose(found -> {
+            List<Comparison.Row> rows = found.rows().stream()
+                    .filter(row -> row.newest().key().equals(key))
+                    .toList();
+            return settle(rows).thenCompose(live -> {
+                if (live.isEmpty()) {
+                    return completedFuture(Optional.empty());
+                }
+                Entry entry = live.getFirst();
+                Range range = choose.apply(entry.size());
+                return peers.fetch(entry, range.offset(), range.length()).thenCompose(fetched -> {
+                    if (fetched.newer() == null) {
+                        return completedFuture(Optional.of(new Part(entry, range.offset(), fetched.bytes())));
+                    }
+                    return attempts > 1
+                            ? get(key, choose, attempts - 1)
+                            : failedFuture(Failure.retryable("'" + key + "' keeps changing"));
+                });
+            });
+        });
+    }
+
+    CompletableFuture<Listing> list(Span span) {
+        return lookUp(span)
+                .thenCompose(found -> settle(found.rows()).thenCompose(live -> {
+                    String resumeAfter = found.resumeAfter();
+                    if (live.isEmpty() && resumeAfter != null) {
+                        return list(new Span(span.prefix(), resumeAfter, span.limit()));
+                    }
+                    return completedFuture(
+                            live.size() > span.limit()
+                                    ? new Listing(live.subList(0, span.limit()), true)
+                                    : new Listing(live, resumeAfter != null));
+                }));
+    }
+
+    /** Succeeds if enough nodes are caught up to serve requests. It also learns their tokens. */
+    CompletableFuture<Map<Integer, Standing>> greet() {
+        return gather(node -> peers.call(node, new StoreHello()).thenApply(standing -> {
+            tokens[node] = standing.token();
+            if (!standing.caughtUp()) {
+                throw Failure.retryable(peers.address(node) + " is catching up");
+            }
+            return standing;
+        }));
+    }
+
+    private CompletableFuture<Long> drawVersion() {
+        return greet().thenApply(standings -> {
+            standings.values().forEach(standing -> lastVersion = Math.max(lastVersion, standing.clock()));
+            return ++lastVersion;
+        });
+    }
+
+    private CompletableFuture<Comparison> lookUp(Span span) {
+        return vote(ATTEMPTS, (node, token) -> peers.call(node, new StoreLookup(token, span)))
+                .thenApply(Comparison::of);
+    }
+
+    /** Returns the rows' live entries, once every row's newest entry is on two disks. */
+    private CompletableFuture<List<Entry>> settle(List<Comparison.Row> rows) {
+        List<Entry> lone = rows.stream()
+                .filter(row -> row.copies() < peers.quorum())
+                .map(Comparison.Row::newest)
+                .toList();
+        return spread(lone, StoreAdopt::new)
+                .thenApply(done -> rows.stream()
+                        .map(Comparison.Row::newest)
+                        .filter(Entry::live)
+                        .toList());
+    }
+
+    /** Sends each node the entries that it should hold. A retry keeps their version, so nothing takes effect twice. */
+    private CompletableFuture<Done> spread(List<Entry> entries, BiFunction<Long, List<Entry>, Request<Done>> request) {
+        if (entries.isEmpty()) {
+            return Done.now();
+        }
+        return vote(ATTEMPTS, (node, token) -> {
+                    List<Entry> held = entries.stream()
+                            .filter(entry -> peers.holds(node, entry.key()))
+                            .toList();
+                    return held.isEmpty() ? Done.now() : peers.call(node, request.apply(token, held));
+                })
+                .thenApply(votes -> Done.DONE);
+    }
+
+    /** A round with the tokens known now. One stale token starts the next attempt, since another node may hang. */
+    private <R> CompletableFuture<Map<Integer, R>> vote(
+            int attempts, BiFunction<Integer, Long, CompletableFuture<R>> ask) {
+        long[] known = tokens.clone();
+        CompletableFuture<Map<Integer, R>> result = new CompletableFuture<>();
+        CompletableFuture<Done> stale = new CompletableFuture<>();
+        loop.when(
+                stale.thenCompose(seen -> greet())
+                        .thenCompose(fresh -> result.isDone() ? result : vote(attempts - 1, ask)),
+                result::complete,
+                result::completeExceptionally);
+        loop.when(
+                gather(node -> ask.apply(node, known[node]).whenComplete((answer, error) -> {
+                    if (error != null && attempts > 1 && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
+                        stale.complete(Done.DONE);
+                    }
+                })),
+                result::complete,
+                failure -> {
+                    if (!stale.isDone()) {
+                        result.completeExceptionally(
+                                failure.isPassing() ? failure : Failure.unknown(failure.getMessage()));
+                    }
+                });
+        return result;
+    }
+
+    /** Asks every node, and completes as soon as enough have answered, or too many have failed. */
+    private <R> CompletableFuture<Map<Integer, R>> gather(IntFunction<CompletableFuture<R>> ask) {
+        CompletableFuture<Map<Integer, R>> result = new CompletableFuture<>();
+        Map<Integer, R> answers = new TreeMap<>();
+        Map<Integer, Failure> failures = new TreeMap<>();
+        for (int each = 0; each < peers.count(); each++) {
+            int node = each;
+            loop.when(
+                    ask.apply(node),
+                    answer -> {
+                        answers.put(node, answer);
+                        if (answers.size() == peers.enoughForAnyKey()) {
+                            result.complete(new TreeMap<>(answers));
+                        }
+                    },
+                    failure -> {
+                        failures.put(node, failure);
+                        if (failures.size() > peers.count() - peers.enoughForAnyKey()) {
+                            result.completeExceptionally(failure);
+                        }
+                    });
+        }
+        return result;
+    }
+}

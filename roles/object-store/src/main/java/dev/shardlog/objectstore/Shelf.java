@@ -1,0 +1,306 @@
+package dev.shardlog.objectstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.objectstore.Messages.Span;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's disk: the newest durable entry of each key, indexed in memory. It knows nothing of other nodes. */
+final class Shelf {
+    private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+    private static final String HORIZON_FILE = "store";
+    private static final String SUFFIX = ".object";
+    private static final int LANES = 4;
+
+    /** A file, and how many of its entries still count. Readers count too, so none sees its file go. */
+    private static final class Held {
+        final ObjectFile file;
+        int uses = 1;
+
+        Held(ObjectFile file) {
+            this.file = file;
+        }
+    }
+
+    private record Copy(Entry entry, Held held) {}
+
+    private final Loop loop;
+    private final Disk disk;
+    private final long reserveBytes;
+    private final List<Worker> writers;
+    private final List<Worker> readers;
+    private final Worker janitor;
+    private final Trigger tidy;
+    private final NavigableMap<String, Copy> copies = new TreeMap<>(Entry.KEY_ORDER);
+    private final NavigableSet<String> damaged = new TreeSet<>(Entry.KEY_ORDER);
+    private final Set<String> unreadable = new LinkedHashSet<>();
+    private List<String> unused = new ArrayList<>();
+    private boolean blank = true;
+    private long horizon;
+    private long newestVersion;
+    private long logBytes;
+    private long otherBytes;
+    private int turn;
+
+    /** Reads every file's header, so it blocks. */
+    Shelf(Loop loop, Disk disk, long reserveBytes) throws IOException {
+        this.loop = loop;
+        this.disk = disk;
+        this.reserveBytes = reserveBytes;
+        this.writers = lanes("store-write-");
+        this.readers = lanes("store-read-");
+        this.janitor = loop.worker("store-tidy");
+        this.tidy = new Trigger(loop, Duration.ofMillis(50), this::deleteUnused);
+        for (String name : disk.list()) {
+            if (name.endsWith(ObjectFile.DRAFT)) {
+                disk.delete(name);
+            } else if (name.endsWith(SUFFIX) || name.equals(HORIZON_FILE)) {
+                load(name);
+            }
+        }
+        disk.syncFolder(); // The last run may have died between a rename and its sync.
+    }
+
+    private List<Worker> lanes(String prefix) {
+        return IntStream.range(0, LANES)
+                .mapToObj(lane -> loop.worker(prefix + lane))
+                .toList();
+    }
+
+    private void load(String name) throws IOException {
+        ObjectFile file = ObjectFile.open(disk, name);
+        if (file == null) {
+            LOG.warn("{} is damaged beyond telling what it held", name);
+            unreadable.add(name);
+        } else if (name.equals(HORIZON_FILE)) {
+            blank = false;
+            horizon = file.header().horizon();
+        } else {
+            index(file);
+        }
+    }
+
+    static void create(Disk disk) throws IOException {
+        if (!disk.list().contains(HORIZON_FILE)) {
+            ObjectFile.write(disk, HORIZON_FILE, List.of(), 0, new byte[0]);
+        }
+    }
+
+    boolean isBlank() {
+        return blank;
+    }
+
+    /** Files whose keys are not known. While there is one, the lack of a key here means nothing. */
+    Set<String> unreadable() {
+        return unreadable;
+    }
+
+    long horizon() {
+        return unreadable.isEmpty() ? horizon : 0;
+    }
+
+    long newestVersion() {
+        return Math.max(newestVersion, horizon);
+    }
+
+    /** The bytes of objects whose key is {@code CLUSTER/log/...}. */
+    long logBytes() {
+        return logBytes;
+    }
+
+    long otherBytes() {
+        return otherBytes;
+    }
+
+    int size() {
+        return copies.size();
+    }
+
+    /** The keys whose copy here is known to be damaged. */
+    NavigableSet<String> damaged() {
+        return damaged;
+    }
+
+    @Nullable
+    Entry get(String key) {
+        Copy copy = copies.get(key);
+        return copy == null ? null : copy.entry();
+    }
+
+    /** The span's entries, and one more if there is one. */
+    List<Entry> scan(Span span) {
+        boolean fromPrefix = Entry.KEY_ORDER.compare(span.prefix(), span.after()) > 0;
+        List<Entry> found = new ArrayList<>();
+        for (Copy copy : copies.tailMap(fromPrefix ? span.prefix() : span.after(), fromPrefix)
+                .values()) {
+            if (found.size() > span.limit() || !copy.entry().key().startsWith(span.prefix())) {
+                break;
+            }
+            found.add(copy.entry());
+        }
+        return found;
+    }
+
+    /** Durably stores one object or some tombstones. An entry shows only from then on, and never over a newer one. */
+    CompletableFuture<Done> add(List<Entry> entries, byte[] contents) {
+        Entry first = entries.getFirst();
+        HexFormat hex = HexFormat.of();
+        String name = hex.toHexDigits(first.version()) + "-"
+                + hex.toHexDigits(loop.random().nextLong()) + SUFFIX;
+        return next(writers)
+                .run(() -> {
+                    if (first.live() && Bytes.crc32c(contents, 0, contents.length) != first.checksum()) {
+                        throw Failure.unknown("'" + first.key() + "' was damaged on its way between nodes");
+                    }
+                    if (first.live() && disk.freeBytes() - contents.length < reserveBytes) {
+                        throw new Failure(Failure.Kind.OVERLOADED, "the object store's disk is full");
+                    }
+                    return ObjectFile.write(disk, name, entries, 0, contents);
+                })
+                .thenApply(this::index);
+    }
+
+    /** Reads from the object that a key has now. Damage is noted, and is a failure. */
+    CompletableFuture<byte[]> read(String key, int offset, int length) {
+        return inspect(key, file -> file.read(disk, offset, length));
+    }
+
+    /** Checks all of the file that holds a key's entry. */
+    CompletableFuture<Done> verify(String key) {
+        return inspect(key, file -> file.isSound(disk) ? Done.DONE : null);
+    }
+
+    private interface Inspection<T> {
+        @Nullable
+        T of(ObjectFile file) throws IOException;
+    }
+
+    private <T> CompletableFuture<T> inspect(String key, Inspection<T> inspection) {
+        Copy copy = requireNonNull(copies.get(key));
+        copy.held().uses++;
+        return next(readers)
+                .run(() -> {
+                    T result = inspection.of(copy.held().file);
+                    if (result == null) {
+                        throw Failure.unknown("a copy of '" + key + "' is damaged");
+                    }
+                    return result;
+                })
+                .whenComplete((result, damage) -> {
+                    if (damage != null && copy.equals(copies.get(key)) && damaged.add(key)) {
+                        LOG.warn(
+                                "the copy of '{}' in {} is damaged",
+                                key,
+                                copy.held().file.name());
+                    }
+                    release(copy.held());
+                });
+    }
+
+    /** Forgets an entry, unless a newer one has replaced it. */
+    void drop(Entry entry) {
+        if (entry.equals(get(entry.key()))) {
+            forget(requireNonNull(copies.remove(entry.key())));
+        }
+    }
+
+    /** Records that this disk has caught up as far as a horizon, which makes unreadable files needless. */
+    CompletableFuture<Done> raiseHorizon(long to) {
+        long raised = Math.max(horizon, to);
+        if (raised == horizon && !blank && unreadable.isEmpty()) {
+            return Done.now();
+        }
+        List<String> needless = List.copyOf(unreadable);
+        return janitor.run(() -> {
+                    for (String name : needless) {
+                        disk.delete(name);
+                    }
+                    return ObjectFile.write(disk, HORIZON_FILE, List.of(), raised, new byte[0]);
+                })
+                .thenApply(written -> {
+                    horizon = raised;
+                    blank = false;
+                    unreadable.clear();
+                    return Done.DONE;
+                });
+    }
+
+    private Done index(ObjectFile file) {
+        Held held = new Held(file);
+        for (Entry entry : file.header().entries()) {
+            newestVersion = Math.max(newestVersion, entry.version());
+            Entry current = get(entry.key());
+            if (entry.newerThan(current) || (entry.equals(current) && damaged.contains(entry.key()))) {
+                held.uses++;
+                count(entry, 1);
+                Copy replaced = copies.put(entry.key(), new Copy(entry, held));
+                if (replaced != null) {
+                    forget(replaced);
+                }
+            }
+        }
+        release(held);
+        return Done.DONE;
+    }
+
+    private void forget(Copy copy) {
+        damaged.remove(copy.entry().key());
+        count(copy.entry(), -1);
+        release(copy.held());
+    }
+
+    private void count(Entry entry, long sign) {
+        long bytes = sign * Math.max(0, entry.size());
+        if (entry.key().startsWith("/log/", entry.key().indexOf('/'))) {
+            logBytes += bytes;
+        } else {
+            otherBytes += bytes;
+        }
+    }
+
+    private void release(Held held) {
+        if (--held.uses == 0) {
+            unused.add(held.file.name());
+            tidy.request();
+        }
+    }
+
+    private void deleteUnused() {
+        List<String> names = unused;
+        unused = new ArrayList<>();
+        loop.detach(janitor.run(() -> {
+            for (String name : names) {
+                disk.delete(name);
+            }
+            disk.syncFolder();
+            return Done.DONE;
+        }));
+    }
+
+    private Worker next(List<Worker> lanes) {
+        turn = (turn + 1) % LANES;
+        return lanes.get(turn);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.io.IOException;
+import java.util.List;
+
+/** One node of the replicated store, without its HTTP side. */
+final class StoreNode {
+    private final Shelf shelf;
+    private final Quorums quorums;
+    private final Mender mender;
+
+    /** Every node is given the same {@code nodes} in the same order, for life. */
+    StoreNode(Loop loop, Network network, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
+            throws IOException {
+        Peers peers = new Peers(loop, network, nodes, self);
+        shelf = new Shelf(loop, disk, tuning.reserveBytes());
+        Replica replica = new Replica(loop, peers, shelf);
+        quorums = new Quorums(loop, peers);
+        mender = new Mender(loop, peers, shelf, replica, tuning);
+        new Scrubber(loop, shelf, replica, tuning.scrubBytesPerSecond()).start();
+    }
+
+    Quorums quorums() {
+        return quorums;
+    }
+
+    Shelf shelf() {
+        return shelf;
+    }
+
+    /** Why this node is not whole, in words for an operator; empty if it is. */
+    String waitingFor() {
+        if (!mender.waitingFor().isEmpty() || shelf.damaged().isEmpty()) {
+            return mender.waitingFor();
+        }
+        return "a sound copy of " + shelf.damaged().size() + " damaged objects, such as '"
+                + shelf.damaged().first() + "'";
+    }
+}

@@ -1,0 +1,14 @@
+package dev.shardlog.objectstore;
+
+import java.time.Duration;
+
+/**
+ * Sizes and periods that a simulation makes small.
+ *
+ * @param pageEntries the most keys in one page of a listing
+ * @param passPause between two comparisons of a node with its peers
+ * @param reserveBytes of disk that puts may not use, so that a full store can still delete
+ */
+public record StoreTuning(int pageEntries, Duration passPause, long scrubBytesPerSecond, long reserveBytes) {
+    public static final StoreTuning DEFAULT = new StoreTuning(1000, Duration.ofSeconds(1), 8 << 20, 256 << 20);
+}
