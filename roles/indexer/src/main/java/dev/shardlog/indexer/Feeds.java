@@ -1,0 +1,109 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps at most one slice of the log in hand for each shard of a partition, which bounds what reading can cost. */
+final class Feeds {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
+
+    private static final class Feed {
+        LogSource.@Nullable Slice slice;
+        long stopAt = Long.MAX_VALUE;
+        Loop.Timer holdEnd = () -> {};
+    }
+
+    private final Loop loop;
+    private final LogSource log;
+    private final List<Integer> shards;
+    private final int pageBytes;
+    private final Runnable onWork;
+    private final Consumer<Failure> onGone;
+    private final List<Feed> feeds;
+    private int firstSlot;
+    private boolean closed;
+
+    Feeds(Loop loop, LogSource log, List<Integer> shards, long bufferBytes, Runnable onWork, Consumer<Failure> onGone) {
+        this.loop = loop;
+        this.log = log;
+        this.shards = shards;
+        this.pageBytes = Math.clamp(bufferBytes / shards.size(), 1 << 10, 2 << 20);
+        this.onWork = onWork;
+        this.onGone = onGone;
+        this.feeds = shards.stream().map(shard -> new Feed()).toList();
+    }
+
+    /** Fills an empty slot. */
+    void read(int slot, long from) {
+        if (closed) {
+            return;
+        }
+        feeds.get(slot).slice = null;
+        loop.when(
+                log.read(shards.get(slot), from, pageBytes),
+                slice -> {
+                    if (slice.next() > from) {
+                        feeds.get(slot).slice = slice;
+                        onWork.run();
+                    } else {
+                        read(slot, from);
+                    }
+                },
+                failure -> {
+                    if (failure.kind() == Failure.Kind.GONE) {
+                        onGone.accept(failure);
+                    } else {
+                        loop.schedule(RETRY_PAUSE, () -> read(slot, from));
+                    }
+                });
+    }
+
+    /** What can be applied. Shards take turns to go first, in case memory runs out before the last. */
+    List<Applier.Work> work(long[] applied) {
+        List<Applier.Work> works = new ArrayList<>();
+        firstSlot = (firstSlot + 1) % feeds.size();
+        for (int i = 0; i < feeds.size(); i++) {
+            int slot = (firstSlot + i) % feeds.size();
+            Feed feed = feeds.get(slot);
+            if (feed.slice != null && applied[slot] < feed.stopAt) {
+                works.add(new Applier.Work(slot, feed.slice, feed.stopAt));
+            }
+        }
+        return works;
+    }
+
+    /** Replaces the slices that are used up or unreadable. */
+    void advance(List<Applier.Work> works, Applier.Progress progress) {
+        for (Applier.Work work : works) {
+            long position = progress.positions()[work.slot()];
+            if (position >= work.slice().next() || progress.unreadable().contains(work.slot())) {
+                read(work.slot(), position);
+            }
+        }
+    }
+
+    /** Keeps a shard from being applied past a position, for a short while at most. */
+    void hold(int slot, long stopAt) {
+        Feed feed = feeds.get(slot);
+        feed.holdEnd.cancel();
+        feed.stopAt = stopAt;
+        if (stopAt != Long.MAX_VALUE) {
+            feed.holdEnd = loop.schedule(LONGEST_HOLD, () -> release(slot));
+        }
+        onWork.run();
+    }
+
+    void release(int slot) {
+        hold(slot, Long.MAX_VALUE);
+    }
+
+    void close() {
+        closed = true;
+    }
+}

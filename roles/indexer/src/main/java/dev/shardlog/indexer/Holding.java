@@ -1,0 +1,185 @@
+package dev.shardlog.indexer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.search.Partition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.index.IndexNotFoundException;
+import org.apache.lucene.store.Directory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One partition on one indexer, for the life of the node. It keeps a {@link Replica} open: from the local files if
+ * they verify and the log still reaches back to them, and otherwise from the snapshot.
+ */
+final class Holding {
+    private static final Logger LOG = LoggerFactory.getLogger(Holding.class);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+    private record Opened(Store store, Applier applier) {}
+
+    private final Surroundings around;
+    private final Partition partition;
+    private final long bufferBytes;
+    private final Replica.Lanes lanes;
+    private final Snapshots snapshots;
+    private @Nullable Directory folder;
+    private @Nullable Replica replica;
+    private String opening = "opening its files";
+
+    Holding(Surroundings around, Partition partition, long bufferBytes) {
+        this.around = around;
+        this.partition = partition;
+        this.bufferBytes = bufferBytes;
+        this.lanes = new Replica.Lanes(
+                around.loop().worker("apply-" + partition.id()), around.loop().worker("index-" + partition.id()));
+        this.snapshots = new Snapshots(around, partition);
+        open(true);
+    }
+
+    private void open(boolean tryLocal) {
+        // The sync also brings the type of every field that the files can hold.
+        CompletableFuture<Opened> opened = around.metadata()
+                .sync()
+                .thenCompose(state -> onFiles(() -> tryLocal && verifies(state))
+                        .thenCompose(usable -> usable ? Done.now() : rebuild(state))
+                        .thenCompose(ready -> onFiles(() -> openStore(state))));
+        around.loop()
+                .when(
+                        opened,
+                        parts -> replica = new Replica(
+                                around, partition, lanes, parts.store(), parts.applier(), bufferBytes, this::reopen),
+                        failure -> {
+                            opening = "opening its files: " + failure.getMessage();
+                            around.loop().schedule(RETRY_PAUSE, () -> open(tryLocal));
+                        });
+    }
+
+    private boolean verifies(ClusterState state) throws IOException {
+        Directory files = folder();
+        try {
+            Store.verify(files, state.settings().id(), partition);
+            return true;
+        } catch (IndexNotFoundException empty) {
+            return false;
+        } catch (IOException | IllegalArgumentException damaged) {
+            LOG.warn("partition {} will be rebuilt: {}", partition.id(), damaged.toString());
+            return false;
+        }
+    }
+
+    private CompletableFuture<Done> rebuild(ClusterState state) {
+        Snapshot snapshot = Snapshot.of(state, partition);
+        if (snapshot == null) {
+            // With no snapshot, no indexer has let cleanup pass position 0.
+            return onFiles(() -> {
+                IndexFiles.keepOnly(folder(), Set.of());
+                return Done.DONE;
+            });
+        }
+        opening = "downloading its snapshot";
+        return onFiles(this::folder)
+                .thenCompose(files -> new Download(around.bucket(), this::onFiles, files).run(snapshot));
+    }
+
+    private Opened openStore(ClusterState state) throws IOException {
+        Store store = new Store(
+                folder(), state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
+        return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes));
+    }
+
+    /** Only for the index lane. */
+    private Directory folder() throws IOException {
+        if (folder == null) {
+            folder = around.folders().open(partition.id());
+        }
+        return folder;
+    }
+
+    private <T> CompletableFuture<T> onFiles(Callable<T> task) {
+        return lanes.index().run(() -> {
+            try {
+                return task.call();
+            } catch (IOException trouble) {
+                throw Failure.retryable(trouble.toString());
+            }
+        });
+    }
+
+    private void reopen(String reason, boolean tooOld) {
+        LOG.warn("opening partition {} again: {}", partition.id(), reason);
+        Replica ended = requireNonNull(replica);
+        replica = null;
+        opening = "opening its files again: " + reason;
+        Loop loop = around.loop();
+        loop.detach(ended.close().thenCompose(closed -> loop.sleep(RETRY_PAUSE)).thenRun(() -> open(!tooOld)));
+    }
+
+    void tick() {
+        if (replica != null) {
+            replica.tick();
+        }
+        if (replica != null) {
+            snapshots.tick(replica);
+        }
+    }
+
+    /** Throws a passing failure while there is none. */
+    Replica replica() {
+        if (replica == null) {
+            throw Failure.retryable(around.name() + " is " + opening);
+        }
+        return replica;
+    }
+
+    /** Like {@link #replica}, for a search. */
+    Replica searchable(boolean evenIfLagging) {
+        Lag lag = replica().lag();
+        if (!lag.hasCaughtUp() || (lag.isLagging() && !evenIfLagging)) {
+            throw Failure.retryable(around.name() + " is " + waitingFor());
+        }
+        return replica();
+    }
+
+    /** Empty when the replica is up to date. */
+    String waitingFor() {
+        if (replica == null) {
+            return opening;
+        }
+        Lag lag = replica.lag();
+        return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
+    }
+
+    long lagMillis() {
+        return replica == null ? 0 : replica.lag().millis();
+    }
+
+    long failedWrites() {
+        return replica == null ? 0 : replica.failedWrites();
+    }
+
+    /** By shard, the positions that both the local files and the snapshot in this state cover. */
+    Map<Integer, Long> covered(ClusterState state) {
+        Map<Integer, Long> covered = new TreeMap<>();
+        Snapshot snapshot = Snapshot.of(state, partition);
+        if (replica != null && snapshot != null) {
+            for (int slot = 0; slot < partition.shards().size(); slot++) {
+                covered.put(
+                        partition.shards().get(slot), Math.min(snapshot.positions()[slot], replica.committed()[slot]));
+            }
+        }
+        return covered;
+    }
+}

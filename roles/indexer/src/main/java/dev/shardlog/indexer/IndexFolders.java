@@ -1,0 +1,49 @@
+package dev.shardlog.indexer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.MergeScheduler;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.MMapDirectory;
+import org.slf4j.LoggerFactory;
+
+/** Where an indexer keeps Lucene's files. */
+public interface IndexFolders {
+    /** Opens one partition's folder, creating it if it is absent. */
+    Directory open(int partition) throws IOException;
+
+    MergeScheduler newMergeScheduler();
+
+    /** Real folders. Nothing in them is synced: they are verified on opening, and can always be rebuilt. */
+    static IndexFolders under(Path root) {
+        return new IndexFolders() {
+            @Override
+            public Directory open(int partition) throws IOException {
+                return new FilterDirectory(new MMapDirectory(root.resolve("partition-" + partition))) {
+                    @Override
+                    public void sync(Collection<String> names) {}
+
+                    @Override
+                    public void syncMetaData() {}
+                };
+            }
+
+            @Override
+            public MergeScheduler newMergeScheduler() {
+                ConcurrentMergeScheduler scheduler = new ConcurrentMergeScheduler() {
+                    @Override
+                    protected void handleMergeException(Throwable cause) {
+                        // The failure has closed the writer, so the next refresh starts a rebuild.
+                        LoggerFactory.getLogger(IndexFolders.class).warn("a merge failed", cause);
+                    }
+                };
+                // Room for several merges, so that a large one does not stall refreshes.
+                scheduler.setMaxMergesAndThreads(8, 2);
+                return scheduler;
+            }
+        };
+    }
+}

@@ -1,0 +1,140 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Subscription;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.search.Mappings;
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.Partition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The indexer role. It holds every partition that lists this node as a replica. It lives on the node's loop. */
+public final class Indexer {
+    private static final Duration TICK = Duration.ofMillis(200);
+    private static final Duration PASS_PERIOD = Duration.ofSeconds(1);
+
+    private final Surroundings around;
+    private final Presence presence;
+    private final Searches searches;
+    private final List<Holding> holdings = new ArrayList<>();
+    private final Map<Integer, Holding> byShard = new HashMap<>();
+    private boolean started;
+    private boolean passing;
+
+    public Indexer(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Presence presence,
+            LogSource log,
+            Bucket bucket,
+            IndexFolders folders,
+            IndexerTuning tuning) {
+        this.around = new Surroundings(
+                presence.name(), loop, metadata, log, bucket, folders, tuning, new Mappings(), loop.worker("chores"));
+        this.presence = presence;
+        this.searches = new Searches(loop, tuning.searchLanes());
+        network.serve(
+                Messages.GetDocument.class,
+                get -> holding(get.shard()).replica().get(get));
+        network.serve(Messages.SearchPartitions.class, this::search);
+        network.serve(
+                Messages.HoldShard.class,
+                hold -> holding(hold.shard()).replica().hold(hold.shard()));
+        network.serve(
+                Messages.DigestShard.class,
+                digest -> holding(digest.shard()).replica().digest(digest.shard(), digest.position()));
+        loop.every(TICK, this::tick);
+        loop.every(PASS_PERIOD, this::pass);
+    }
+
+    private void tick() {
+        ClusterState state = around.metadata().state();
+        if (state.version() == 0) {
+            return;
+        }
+        if (!started) {
+            start(state);
+        }
+        holdings.forEach(Holding::tick);
+        Map<String, Long> figures = new TreeMap<>();
+        figures.put(
+                "lag_millis",
+                holdings.stream().mapToLong(Holding::lagMillis).max().orElse(0));
+        figures.put(
+                "failed_writes",
+                holdings.stream().mapToLong(Holding::failedWrites).sum());
+        String waitingFor = holdings.stream()
+                .map(Holding::waitingFor)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse("");
+        presence.report(new Condition(waitingFor, figures));
+    }
+
+    private void start(ClusterState state) {
+        started = true;
+        List<Partition> partitions = Partition.all(state).stream()
+                .filter(partition -> partition.replicas().contains(around.name()))
+                .toList();
+        for (Partition partition : partitions) {
+            Holding holding = new Holding(around, partition, around.tuning().bufferBytes() / partitions.size());
+            holdings.add(holding);
+            partition.shards().forEach(shard -> byShard.put(shard, holding));
+        }
+    }
+
+    private CompletableFuture<Messages.Hits> search(Messages.SearchPartitions request) {
+        List<Replica> replicas = request.targets().stream()
+                .map(target -> holding(target.partition()).searchable(request.evenIfLagging()))
+                .toList();
+        return Futures.all(IntStream.range(0, replicas.size())
+                        .mapToObj(i -> replicas.get(i)
+                                .awaitSearchable(request.targets().get(i).floors()))
+                        .toList())
+                .thenCompose(reached -> searches.run(replicas, request.search()));
+    }
+
+    /** Tells cleanup what this node will never need again, even if it loses its disk. */
+    private void pass() {
+        ClusterState state = around.metadata().state();
+        Subscription known = state.consumers().get(around.name());
+        if (passing || known == null) {
+            return;
+        }
+        Map<Integer, Long> covered = new TreeMap<>();
+        holdings.forEach(holding -> covered.putAll(holding.covered(state)));
+        covered.entrySet()
+                .removeIf(shard -> shard.getValue() <= known.positions().getOrDefault(shard.getKey(), 0L));
+        if (!covered.isEmpty()) {
+            passing = true;
+            around.loop()
+                    .detach(around.metadata()
+                            .commit(new Command.Pass(around.name(), 0, covered))
+                            .whenComplete((next, error) -> passing = false));
+        }
+    }
+
+    private Holding holding(int shard) {
+        Holding holding = byShard.get(shard);
+        if (holding == null) {
+            throw Failure.retryable(around.name() + " does not hold shard " + shard + " yet");
+        }
+        return holding;
+    }
+}

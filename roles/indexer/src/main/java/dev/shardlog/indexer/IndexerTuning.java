@@ -1,0 +1,18 @@
+package dev.shardlog.indexer;
+
+import java.time.Duration;
+
+/**
+ * An indexer's sizes and periods.
+ *
+ * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
+ * @param bufferBytes the budget for each of: pages not yet applied, changed documents, documents being indexed, and
+ *     Lucene's buffers
+ * @param packBytes the size of a snapshot's objects
+ */
+public record IndexerTuning(Duration refreshPeriod, long bufferBytes, int searchLanes, int packBytes) {
+    public static IndexerTuning forMachine(long heapBytes, int cores) {
+        return new IndexerTuning(
+                Duration.ofMillis(600), Math.min(heapBytes / 12, 256 << 20), Math.clamp(cores / 2, 2, 16), 8 << 20);
+    }
+}

@@ -1,0 +1,71 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures how old a replica's searches are: it notes the shards' tails, and times how long they take to become
+ * searchable. A replica that cannot learn a tail counts as lagging, since it may be cut off.
+ */
+final class Lag {
+    private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
+    private static final Duration TOLERATED = Duration.ofSeconds(3);
+
+    private final Loop loop;
+    private final LogSource log;
+    private final List<Integer> shards;
+    private final Map<Integer, Long> tails = new HashMap<>();
+    private long probedNs;
+    private boolean probing = true;
+    private boolean asking;
+    private boolean caughtUp;
+
+    Lag(Loop loop, LogSource log, List<Integer> shards) {
+        this.loop = loop;
+        this.log = log;
+        this.shards = shards;
+        this.probedNs = loop.nowNs();
+    }
+
+    void update(long[] searchable) {
+        if (probing && tails.size() == shards.size()) {
+            long[] wanted = shards.stream().mapToLong(tails::get).toArray();
+            probing = !Positions.reach(searchable, wanted);
+            caughtUp |= !probing;
+        }
+        if (!probing && loop.hasElapsed(probedNs, PROBE_PERIOD)) {
+            probing = true;
+            probedNs = loop.nowNs();
+            tails.clear();
+        }
+        if (!asking && tails.size() < shards.size()) {
+            asking = true;
+            loop.when(
+                    log.tails(shards.stream()
+                            .filter(shard -> !tails.containsKey(shard))
+                            .toList()),
+                    found -> {
+                        asking = false;
+                        tails.putAll(found);
+                    },
+                    failure -> asking = false);
+        }
+    }
+
+    /** Whether every write that was acknowledged before the replica opened is searchable. */
+    boolean hasCaughtUp() {
+        return caughtUp;
+    }
+
+    boolean isLagging() {
+        return millis() > TOLERATED.toMillis();
+    }
+
+    long millis() {
+        return probing ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs) : 0;
+    }
+}

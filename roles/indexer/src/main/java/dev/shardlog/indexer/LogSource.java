@@ -1,0 +1,19 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.protocol.LogRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What an indexer needs of the log. */
+public interface LogSource {
+    /** The records from where a read began up to {@code next}, to be decoded off the loop. */
+    record Slice(long next, Supplier<List<LogRecord>> records) {}
+
+    /** Waits a while at the tail, and then gives an empty slice. Fails with {@code GONE} below the head. */
+    CompletableFuture<Slice> read(int shard, long from, int maxBytes);
+
+    /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
+    CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
+}

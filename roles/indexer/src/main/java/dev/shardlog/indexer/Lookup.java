@@ -1,0 +1,58 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.search.Document;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Finds documents by key in one view of a Lucene index. It is for one thread. */
+final class Lookup {
+    private static final class Keys {
+        final LeafReader segment;
+        final TermsEnum terms;
+
+        @Nullable
+        PostingsEnum postings;
+
+        Keys(LeafReader segment) throws IOException {
+            this.segment = segment;
+            this.terms = Terms.getTerms(segment, Schema.KEY).iterator();
+        }
+    }
+
+    private final List<Keys> newestFirst = new ArrayList<>();
+
+    Lookup(IndexReader reader) throws IOException {
+        for (LeafReaderContext leaf : reader.leaves().reversed()) {
+            newestFirst.add(new Keys(leaf.reader()));
+        }
+    }
+
+    @Nullable
+    Document find(String key) throws IOException {
+        BytesRef term = new BytesRef(key);
+        for (Keys keys : newestFirst) {
+            if (keys.terms.seekExact(term)) {
+                PostingsEnum docs = keys.terms.postings(keys.postings, PostingsEnum.NONE);
+                keys.postings = docs;
+                Bits live = keys.segment.getLiveDocs();
+                for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                    if (live == null || live.get(doc)) {
+                        return Schema.read(keys.segment, doc);
+                    }
+                }
+            }
+        }
+        return null;
+    }
+}

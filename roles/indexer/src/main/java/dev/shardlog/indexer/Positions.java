@@ -1,0 +1,15 @@
+package dev.shardlog.indexer;
+
+/** Compares positions of a partition's shards, slot by slot. */
+final class Positions {
+    private Positions() {}
+
+    static boolean reach(long[] positions, long[] floors) {
+        for (int slot = 0; slot < positions.length; slot++) {
+            if (positions[slot] < floors[slot]) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

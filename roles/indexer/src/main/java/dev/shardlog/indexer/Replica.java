@@ -1,0 +1,339 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import dev.shardlog.search.Document;
+import dev.shardlog.search.Field;
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.Partition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An open copy of one partition. Applying and indexing have a lane each, so a get never waits for a refresh. For each
+ * shard, {@code committed <= searchable <= applied}.
+ */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
+    private static final int MAX_QUEUED_GETS = 4096;
+
+    /** The lanes of a partition, which outlive its replicas. */
+    record Lanes(Worker apply, Worker index) {}
+
+    /** Hears, once, that the replica is of no more use, and whether its files are too old to open again. */
+    interface Ending {
+        void ended(String reason, boolean tooOld);
+    }
+
+    private final Surroundings around;
+    private final Loop loop;
+    private final Partition partition;
+    private final Lanes lanes;
+    private final Store store;
+    private final Applier applier;
+    private final long bufferBytes;
+    private final Ending ending;
+    private final Feeds feeds;
+    private final Waiters waiters;
+    private final Lag lag;
+    private final Trigger applySoon;
+    private final Trigger refreshSoon;
+    private final long[] demanded;
+    private long[] applied;
+    private long[] searchable;
+    private long[] committed;
+    private long changedBytes;
+    private long failedWrites;
+    private int queuedGets;
+    private boolean applying;
+    private boolean extendingMapping;
+    private boolean refreshing;
+    private boolean refreshDue;
+    private boolean closed;
+
+    Replica(
+            Surroundings around,
+            Partition partition,
+            Lanes lanes,
+            Store store,
+            Applier applier,
+            long bufferBytes,
+            Ending ending) {
+        this.around = around;
+        this.loop = around.loop();
+        this.partition = partition;
+        this.lanes = lanes;
+        this.store = store;
+        this.applier = applier;
+        this.bufferBytes = bufferBytes;
+        this.ending = ending;
+        this.applied = store.positions();
+        this.searchable = applied;
+        this.committed = applied;
+        this.demanded = applied.clone();
+        this.waiters = new Waiters(loop, around.name());
+        this.lag = new Lag(loop, around.log(), partition.shards());
+        this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
+        this.refreshSoon = new Trigger(loop, around.tuning().refreshPeriod(), () -> {
+            refreshDue = true;
+            refresh();
+        });
+        this.feeds = new Feeds(
+                loop,
+                around.log(),
+                partition.shards(),
+                bufferBytes,
+                applySoon::request,
+                gone -> end(gone.getMessage(), true));
+        for (int slot = 0; slot < applied.length; slot++) {
+            feeds.read(slot, applied[slot]);
+        }
+    }
+
+    void tick() {
+        lag.update(searchable);
+        waiters.check(closed);
+    }
+
+    private void apply() {
+        if (closed || applying || changedBytes >= bufferBytes) {
+            return;
+        }
+        List<Applier.Work> works = feeds.work(applied);
+        if (works.isEmpty()) {
+            return;
+        }
+        applying = true;
+        ClusterState state = around.metadata().state();
+        step(lanes.apply(), () -> applier.apply(state, works), progress -> {
+            applying = false;
+            boolean moved = !Arrays.equals(applied, progress.positions());
+            applied = progress.positions();
+            changedBytes = progress.changedBytes();
+            noteFailures(progress);
+            feeds.advance(works, progress);
+            waiters.check(false);
+            if (moved) {
+                refreshSoon.request();
+                refresh();
+            }
+            if (!progress.wanted().isEmpty()) {
+                extendMapping(state, progress.wanted());
+            }
+            // Shards that wait for a mapping are tried again when it is settled, or when others have work.
+            if (moved || progress.wanted().isEmpty() || !extendingMapping) {
+                applySoon.request();
+            }
+        });
+    }
+
+    private void noteFailures(Applier.Progress progress) {
+        long before = failedWrites;
+        failedWrites += progress.failed();
+        // At each doubling of the count, so that a bad feed cannot flood the log.
+        if (Long.highestOneBit(failedWrites) > Long.highestOneBit(before)) {
+            LOG.warn("{} writes could not be applied; the latest is at {}", failedWrites, progress.lastFailure());
+        }
+    }
+
+    /** Proposes the fields. Whether this proposal or a rival's wins, the next round finds them decided. */
+    private void extendMapping(ClusterState state, Map<String, Map<String, Field>> wanted) {
+        if (extendingMapping) {
+            return;
+        }
+        extendingMapping = true;
+        List<CompletableFuture<ClusterState>> commits = new ArrayList<>();
+        wanted.forEach((index, fields) ->
+                commits.add(around.metadata().commit(around.mappings().extend(state, index, fields))));
+        Runnable resume = () -> {
+            extendingMapping = false;
+            applySoon.request();
+        };
+        loop.when(Futures.all(commits), done -> resume.run(), failure -> loop.schedule(MAPPING_RETRY, resume));
+    }
+
+    private void refresh() {
+        boolean awaited = !Positions.reach(searchable, demanded) && Positions.reach(applied, demanded);
+        boolean wanted = refreshDue || awaited || changedBytes >= bufferBytes / 2;
+        if (closed || refreshing || !wanted || Arrays.equals(applied, searchable)) {
+            return;
+        }
+        refreshing = true;
+        refreshDue = false;
+        step(lanes.apply(), applier::freeze, batch -> {
+            changedBytes = 0;
+            applySoon.request();
+            step(lanes.index(), done(() -> store.write(batch)), written -> {
+                searchable = batch.positions();
+                tick();
+                step(lanes.apply(), done(applier::forgetIndexed), forgotten -> {
+                    refreshing = false;
+                    refresh();
+                });
+            });
+        });
+    }
+
+    CompletableFuture<Messages.Found> get(Messages.GetDocument get) {
+        if (queuedGets >= MAX_QUEUED_GETS) {
+            throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
+        }
+        int slot = slotOf(get.shard());
+        queuedGets++;
+        return waiters.until(() -> applied[slot] >= get.tail())
+                .thenCompose(reached -> run(lanes.apply(), () -> {
+                    Document document = applier.find(get.index(), get.id());
+                    ClusterState state = around.metadata().state();
+                    return new Messages.Found(around.mappings().find(state, get.index()) != null, document);
+                }))
+                .whenComplete((found, error) -> queuedGets--);
+    }
+
+    /** Completes once searches reflect every write below these positions. */
+    CompletableFuture<Done> awaitSearchable(long[] floors) {
+        if (!Positions.reach(demanded, floors)) {
+            Arrays.setAll(demanded, slot -> Math.max(demanded[slot], floors[slot]));
+            refresh();
+        }
+        return waiters.until(() -> Positions.reach(searchable, floors));
+    }
+
+    CompletableFuture<Long> hold(int shard) {
+        int slot = slotOf(shard);
+        feeds.hold(slot, applied[slot]);
+        return run(lanes.apply(), () -> applier.position(slot));
+    }
+
+    CompletableFuture<Messages.Digest> digest(int shard, long position) {
+        int slot = slotOf(shard);
+        feeds.hold(slot, position);
+        return waiters.until(() -> applied[slot] >= position)
+                .thenCompose(reached -> run(lanes.apply(), () -> {
+                    if (applier.position(slot) != position) {
+                        throw Failure.retryable(around.name() + " is past position " + position);
+                    }
+                    return applier.capture(slot);
+                }))
+                .whenComplete((captured, error) -> feeds.release(slot))
+                .thenCompose(captured -> run(around.chores(), captured::compute));
+    }
+
+    /** Makes what is searchable the state that a restart begins from. */
+    CompletableFuture<long[]> commit() {
+        return run(lanes.index(), store::commit).thenApply(positions -> committed = positions);
+    }
+
+    CompletableFuture<Store.Pin> pin() {
+        return run(lanes.index(), store::pin).thenApply(pin -> {
+            committed = pin.positions();
+            return pin;
+        });
+    }
+
+    void unpin(Store.Pin pin) {
+        loop.detach(run(lanes.index(), done(() -> store.unpin(pin))));
+    }
+
+    Store store() {
+        return store;
+    }
+
+    Lag lag() {
+        return lag;
+    }
+
+    long[] searchable() {
+        return searchable;
+    }
+
+    long[] committed() {
+        return committed;
+    }
+
+    long failedWrites() {
+        return failedWrites;
+    }
+
+    /** Completes when nothing uses the folder any more, except to read. */
+    CompletableFuture<Done> close() {
+        closed = true;
+        feeds.close();
+        waiters.check(true);
+        return run(lanes.apply(), done(applier::close))
+                .handle((released, error) -> Done.DONE)
+                .thenCompose(released -> lanes.index().run(done(store::close)));
+    }
+
+    private void end(String reason, boolean tooOld) {
+        if (!closed) {
+            ending.ended(reason, tooOld);
+        }
+    }
+
+    private int slotOf(int shard) {
+        return Collections.binarySearch(partition.shards(), shard);
+    }
+
+    /** A step of the pipeline, which cannot go on if it fails. */
+    private <T> void step(Worker lane, Callable<T> task, Consumer<T> next) {
+        loop.when(
+                run(lane, task),
+                value -> {
+                    if (!closed) {
+                        next.accept(value);
+                    }
+                },
+                failure -> end(failure.getMessage(), false));
+    }
+
+    <T> CompletableFuture<T> run(Worker lane, Callable<T> task) {
+        return guard(lane, List.of(this), task);
+    }
+
+    /** Runs a task on these replicas' files. Trouble with the files ends the replicas, not the node. */
+    static <T> CompletableFuture<T> guard(Worker lane, List<Replica> replicas, Callable<T> task) {
+        return lane.run(() -> {
+            try {
+                return task.call();
+            } catch (IOException | UncheckedIOException | IllegalStateException trouble) {
+                boolean down = replicas.stream().anyMatch(replica -> replica.store.isDown());
+                if (trouble instanceof IllegalStateException && !(trouble instanceof AlreadyClosedException) && !down) {
+                    throw trouble;
+                }
+                if (!(down && replicas.size() > 1)) {
+                    replicas.forEach(replica -> replica.loop.execute(() -> replica.end(trouble.toString(), false)));
+                }
+                throw Failure.retryable("the index files are unusable: " + trouble);
+            }
+        });
+    }
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    private static Callable<Done> done(Action action) {
+        return () -> {
+            action.run();
+            return Done.DONE;
+        };
+    }
+}

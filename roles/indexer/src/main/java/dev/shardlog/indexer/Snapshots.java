@@ -1,0 +1,178 @@
+package dev.shardlog.indexer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Wire;
+import dev.shardlog.search.Partition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when one partition is committed locally, when it is uploaded and by whom, and what may be deleted.
+ *
+ * <p>Whoever uploaded last goes on doing so, because only its files match the snapshot's. Another replica steps in if
+ * that one is down or late. Two at once are safe: one pointer wins, and the other upload becomes an orphan.
+ */
+final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+    private static final long LEAST_PERIOD_MILLIS = 5_000;
+    private static final long MOST_PERIOD_MILLIS = 300_000;
+    /** Large uploads are spaced out up to this, which still lets cleanup follow within 30 s. */
+    private static final long MOST_STRETCHED_MILLIS = 18_000;
+
+    private static final long EASY_BYTES_PER_MILLI = 4_000;
+    private static final int STAND_BY_PERIODS = 4;
+    /** Gives a download of the snapshot before some time to finish. One that is too slow starts on the new one. */
+    private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
+
+    private static final int DELETES_PER_REQUEST = 1000;
+
+    private final Surroundings around;
+    private final Loop loop;
+    private final Partition partition;
+    private final int place;
+    private long version = -1;
+    private @Nullable Snapshot current;
+    private long waitingSinceNs;
+    private long committedNs;
+    private long lastUploadBytes;
+    private boolean uploading;
+    private boolean committing;
+    private boolean failing;
+
+    Snapshots(Surroundings around, Partition partition) {
+        this.around = around;
+        this.loop = around.loop();
+        this.partition = partition;
+        this.place = Partition.all(around.metadata().state()).indexOf(partition);
+        this.committedNs = loop.nowNs();
+    }
+
+    void tick(Replica replica) {
+        ClusterState state = around.metadata().state();
+        if (Snapshot.versionOf(state, partition) != version) {
+            noteNewSnapshot(state);
+        }
+        long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
+        commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
+        long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
+        if (!Positions.reach(replica.searchable(), covered) || Arrays.equals(replica.searchable(), covered)) {
+            waitingSinceNs = loop.nowNs();
+        } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
+            upload(replica);
+        }
+    }
+
+    private void noteNewSnapshot(ClusterState state) {
+        version = Snapshot.versionOf(state, partition);
+        current = Snapshot.of(state, partition);
+        waitingSinceNs = loop.nowNs();
+        if (current != null && current.uploader().equals(around.name())) {
+            Snapshot kept = current;
+            long keptVersion = version;
+            loop.schedule(SWEEP_DELAY, () -> sweep(kept, keptVersion));
+        }
+    }
+
+    private void commitIfDue(Replica replica, Duration period) {
+        if (!committing
+                && loop.hasElapsed(committedNs, period)
+                && !Arrays.equals(replica.committed(), replica.searchable())) {
+            committing = true;
+            committedNs = loop.nowNs();
+            loop.detach(replica.commit().whenComplete((positions, error) -> committing = false));
+        }
+    }
+
+    private Duration waitBeforeUpload(ClusterState state, long periodMillis) {
+        List<String> replicas = partition.replicas();
+        String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
+        Member member = state.members().get(usual);
+        if (usual.equals(around.name()) || member == null || !member.up()) {
+            return Duration.ofMillis(
+                    Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI)));
+        }
+        return Duration.ofMillis(STAND_BY_PERIODS * Math.max(periodMillis, MOST_STRETCHED_MILLIS));
+    }
+
+    private void upload(Replica replica) {
+        uploading = true;
+        long replaces = version;
+        CompletableFuture<Manifest> previous =
+                current == null ? completedFuture(new Manifest(List.of())) : Manifest.fetch(around.bucket(), current);
+        String name = Snapshot.uploadsAfter(partition, replaces)
+                + "-%016x".formatted(loop.random().nextLong());
+        loop.when(
+                previous
+                        // With no manifest to build on, a whole upload mends the snapshot.
+                        .exceptionally(error -> {
+                            if (!failing) {
+                                throw Failure.of(error);
+                            }
+                            return new Manifest(List.of());
+                        })
+                        .thenCompose(manifest -> replica.pin()
+                                .thenCompose(
+                                        pin -> publish(new Upload(around, replica, name, pin, manifest), pin, replaces)
+                                                .whenComplete((state, error) -> replica.unpin(pin)))),
+                state -> finish(null),
+                this::finish);
+    }
+
+    private CompletableFuture<ClusterState> publish(Upload upload, Store.Pin pin, long replaces) {
+        String key = Snapshot.keyOf(partition);
+        byte[] pointer = Wire.encode(new Snapshot(around.name(), upload.manifestKey(), pin.positions()));
+        lastUploadBytes = upload.totalBytes();
+        return upload.run()
+                .thenCompose(stored -> around.metadata()
+                        .commit(new Command.Put(Map.of(key, replaces), Map.of(key, pointer), List.of())));
+    }
+
+    private void finish(@Nullable Failure failure) {
+        boolean failed = failure != null && failure.kind() != Failure.Kind.CONFLICT;
+        if (failure != null && failed && !failing) {
+            LOG.warn("cleanup waits for a snapshot of partition {}: {}", partition.id(), failure.getMessage());
+        }
+        failing = failed;
+        uploading = false;
+        waitingSinceNs = loop.nowNs();
+    }
+
+    /**
+     * Deletes the objects of uploads that meant to replace a version before this one, unless this one uses them. Such
+     * an upload can never be published now, and a later snapshot inherits only from this one. So the rule holds
+     * however late it is acted on.
+     */
+    private void sweep(Snapshot kept, long keptVersion) {
+        Bucket bucket = around.bucket();
+        String newer = Snapshot.uploadsAfter(partition, keptVersion);
+        loop.detach(loop.retry(
+                SWEEP_DELAY,
+                () -> version == keptVersion,
+                () -> Manifest.fetch(bucket, kept)
+                        .thenApply(Manifest::packKeys)
+                        .thenCompose(used -> bucket.listAll(Snapshot.keyOf(partition) + "/", "")
+                                .thenCompose(items -> Futures.all(items.stream()
+                                        .map(Bucket.Item::key)
+                                        .filter(key -> key.compareTo(newer) < 0
+                                                && !used.contains(key)
+                                                && !key.equals(kept.manifest()))
+                                        .gather(Gatherers.windowFixed(DELETES_PER_REQUEST))
+                                        .map(bucket::delete)
+                                        .toList())))));
+    }
+}

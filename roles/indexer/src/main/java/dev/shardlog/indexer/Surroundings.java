@@ -1,0 +1,23 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import dev.shardlog.search.Mappings;
+
+/**
+ * What the parts of one indexer share.
+ *
+ * @param chores the lane for slow work that nothing urgent waits for: packing snapshots and hashing shards
+ */
+record Surroundings(
+        String name,
+        Loop loop,
+        Metadata metadata,
+        LogSource log,
+        Bucket bucket,
+        IndexFolders folders,
+        IndexerTuning tuning,
+        Mappings mappings,
+        Worker chores) {}

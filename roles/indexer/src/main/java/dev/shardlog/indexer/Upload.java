@@ -1,0 +1,108 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.runtime.Done;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+
+/** Puts a pinned commit into the bucket, one pack at a time, and then its manifest. */
+final class Upload {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final int ATTEMPTS_PER_OBJECT = 5;
+
+    private final Surroundings around;
+    private final Replica replica;
+    private final String name;
+    private final Manifest manifest;
+    private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
+    private final long totalBytes;
+    private long sentOfFile;
+
+    /** @param name the start of its objects' keys, never used before */
+    Upload(Surroundings around, Replica replica, String name, Store.Pin pin, Manifest previous) {
+        this.around = around;
+        this.replica = replica;
+        this.name = name;
+        Map<IndexFiles.Identity, Manifest.Entry> stored = new HashMap<>();
+        previous.files().forEach(entry -> stored.put(entry.file(), entry));
+        List<Manifest.Entry> entries = new ArrayList<>();
+        long offset = 0;
+        for (IndexFiles.Identity file : pin.files()) {
+            Manifest.Entry entry = stored.get(file);
+            if (entry == null) {
+                entry = new Manifest.Entry(file, name, around.tuning().packBytes(), offset);
+                unsent.add(file);
+                offset += file.length();
+            }
+            entries.add(entry);
+        }
+        this.totalBytes = offset;
+        this.manifest = new Manifest(entries);
+    }
+
+    String manifestKey() {
+        return name + "/manifest";
+    }
+
+    long totalBytes() {
+        return totalBytes;
+    }
+
+    CompletableFuture<Done> run() {
+        return sendFrom(0);
+    }
+
+    private CompletableFuture<Done> sendFrom(long number) {
+        int packBytes = around.tuning().packBytes();
+        long left = totalBytes - number * packBytes;
+        if (left <= 0) {
+            return put(manifestKey(), manifest.encode());
+        }
+        return replica.run(around.chores(), () -> fill(new byte[(int) Math.min(left, packBytes)]))
+                .thenCompose(pack -> put(Manifest.packKey(name, number), pack))
+                .thenCompose(sent -> sendFrom(number + 1));
+    }
+
+    private byte[] fill(byte[] pack) throws IOException {
+        Directory folder = replica.store().folder();
+        for (int filled = 0; filled < pack.length; ) {
+            IndexFiles.Identity file = unsent.getFirst();
+            int length = (int) Math.min(pack.length - filled, file.length() - sentOfFile);
+            try (IndexInput in = folder.openInput(file.name(), IOContext.READONCE)) {
+                in.seek(sentOfFile);
+                in.readBytes(pack, filled, length);
+            }
+            filled += length;
+            sentOfFile += length;
+            if (sentOfFile == file.length()) {
+                // Cleanup will trust this snapshot, so local damage must not get into it.
+                if (!IndexFiles.holds(folder, file)) {
+                    throw new CorruptIndexException("it fails its checksum", file.name());
+                }
+                unsent.removeFirst();
+                sentOfFile = 0;
+            }
+        }
+        return pack;
+    }
+
+    private CompletableFuture<Done> put(String key, byte[] contents) {
+        AtomicInteger attempts = new AtomicInteger();
+        return around.loop()
+                .retry(
+                        RETRY_PAUSE,
+                        () -> attempts.incrementAndGet() < ATTEMPTS_PER_OBJECT,
+                        () -> around.bucket().put(key, contents));
+    }
+}

@@ -1,0 +1,16 @@
+/**
+ * The indexer: it applies the log to Lucene, answers gets and searches, and keeps snapshots.
+ *
+ * <p>{@link dev.shardlog.indexer.Indexer} serves the requests and has one {@code Holding} for each of its partitions.
+ * A holding opens the partition's files, or has {@code Download} rebuild them, and then runs a {@code Replica}, which
+ * moves writes along on the loop:
+ *
+ * <pre>
+ * LogSource -&gt; Applier (apply lane) -&gt; changed documents -&gt; Store (index lane) -&gt; Searches (search lanes)
+ * </pre>
+ *
+ * <p>What a write means is in {@code Applier}, {@code JsonObject} and {@code DocumentWalker}; none of it depends on
+ * time or on when a refresh happens. What Lucene holds is in {@code Schema}. {@code Snapshots} decides when to upload
+ * and what to delete, {@code Upload} does it, and {@code Snapshot} and {@code Manifest} are the stored forms.
+ */
+package dev.shardlog.indexer;
