@@ -1,6 +1,8 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.reader.LogReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,4 +18,19 @@ public interface LogSource {
 
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
+
+    static LogSource of(LogReader reader) {
+        return new LogSource() {
+            @Override
+            public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
+                return reader.read(shard, from, maxBytes, Duration.ofSeconds(5), false)
+                        .thenApply(page -> new Slice(page.next(), page::records));
+            }
+
+            @Override
+            public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+                return reader.tails(shards);
+            }
+        };
+    }
 }

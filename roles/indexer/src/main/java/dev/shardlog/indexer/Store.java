@@ -67,7 +67,7 @@ final class Store {
                         .setUseCompoundFile(false)
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setCommitOnClose(false)
-                        .setRAMBufferSizeMB(Math.max(1, bufferBytes >> 20)));
+                        .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
         this.views = new SearcherManager(writer, null);
     }
 

@@ -1,0 +1,32 @@
+package dev.shardlog.node.roles;
+
+import dev.shardlog.indexer.IndexFolders;
+import dev.shardlog.indexer.Indexer;
+import dev.shardlog.indexer.IndexerTuning;
+import dev.shardlog.indexer.LogSource;
+import dev.shardlog.node.Host;
+import dev.shardlog.node.Node;
+import dev.shardlog.reader.LogReader;
+import java.time.Duration;
+
+/** An indexer, with the HTTP API beside it. */
+final class IndexerRole {
+    /** A get of a document that was just written waits about this long; a shorter pace costs the writers more. */
+    private static final Duration READ_PACE = Duration.ofMillis(10);
+
+    private IndexerRole() {}
+
+    static void start(Node node, Host host) {
+        GatewayPart.start(node);
+        Runtime jvm = Runtime.getRuntime();
+        host.build(() -> new Indexer(
+                host.loop(),
+                host.network(),
+                host.metadata(),
+                host.presence(),
+                LogSource.of(new LogReader(host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
+                host.bucket(),
+                IndexFolders.under(node.config().data().resolve("index")),
+                IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors())));
+    }
+}
