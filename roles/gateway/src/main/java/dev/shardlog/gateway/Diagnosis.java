@@ -133,7 +133,8 @@ final class Diagnosis {
                         .map(state.members()::get)
                         .anyMatch(replica -> replica != null
                                 && replica.up()
-                                && condition(replica.name()).ready());
+                                && (condition(replica.name()).ready()
+                                        || condition(replica.name()).figures().getOrDefault("serving", 0L) == 1));
     }
 
     /** A restarted broker may have lost anything, so its copies count only once they are recorded under its new run. */

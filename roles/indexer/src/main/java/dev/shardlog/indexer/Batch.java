@@ -17,7 +17,7 @@ record Batch(Map<String, Change> changes, long[] positions) {
      * @param replaces whether Lucene holds an earlier version, or will before this one reaches it
      */
     record Change(int shard, Mapping mapping, @Nullable Document document, boolean replaces) {
-        private static final int OVERHEAD_BYTES = 256;
+        private static final long OVERHEAD_BYTES = 256;
 
         long bytes() {
             return OVERHEAD_BYTES + (document == null ? 0 : document.source().length);

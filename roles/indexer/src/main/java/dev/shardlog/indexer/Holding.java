@@ -162,6 +162,10 @@ final class Holding {
         return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
     }
 
+    boolean isServing() {
+        return replica != null && replica.lag().hasCaughtUp();
+    }
+
     long lagMillis() {
         return replica == null ? 0 : replica.lag().millis();
     }

@@ -79,6 +79,8 @@ public final class Indexer {
         figures.put(
                 "failed_writes",
                 holdings.stream().mapToLong(Holding::failedWrites).sum());
+        // A replica that lags is not ready, but still answers when no other can.
+        figures.put("serving", holdings.stream().allMatch(Holding::isServing) ? 1L : 0L);
         String waitingFor = holdings.stream()
                 .map(Holding::waitingFor)
                 .filter(reason -> !reason.isEmpty())

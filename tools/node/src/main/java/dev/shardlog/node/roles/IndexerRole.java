@@ -7,6 +7,7 @@ import dev.shardlog.indexer.LogSource;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.reader.LogReader;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** An indexer, with the HTTP API beside it. */
@@ -24,9 +25,10 @@ final class IndexerRole {
                 host.network(),
                 host.metadata(),
                 host.presence(),
-                LogSource.of(new LogReader(host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
+                LogSource.of(
+                        new LogReader(host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
                 host.bucket(),
-                IndexFolders.under(node.config().data().resolve("index")),
+                IndexFolders.under(Path.of(node.config().data(), "index")),
                 IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors())));
     }
 }

@@ -25,6 +25,7 @@ public final class Roles {
     public static void start(Node node, Host main) {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
+            case INDEXER -> IndexerRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
             default ->
                 throw Failure.invalid(
