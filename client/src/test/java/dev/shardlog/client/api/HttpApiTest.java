@@ -1,0 +1,124 @@
+package dev.shardlog.client.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class HttpApiTest {
+    private static final Reply GREEN =
+            Reply.of(200, "application/json", ApiJson.encode(new Health(Health.Color.GREEN, List.of())));
+
+    /** A server that answers every request alike, or hangs while it has no answer. */
+    private final class Node implements HttpServer.Handler {
+        final AtomicInteger requests = new AtomicInteger();
+        final HttpServer server;
+        volatile Reply answer;
+
+        Node(Reply answer) {
+            this.answer = answer;
+            this.server = new HttpServer(loop, new Address("127.0.0.1", 0), HttpServer.Limits.forBodiesOf(1024), this);
+        }
+
+        @Override
+        public CompletableFuture<Reply> answer(HttpServer.Call call) {
+            requests.addAndGet(call.uri().equals("/") ? 0 : 1);
+            return answer == null ? new CompletableFuture<>() : completedFuture(answer);
+        }
+
+        @Override
+        public Reply refusal(int status, String reason) {
+            throw new AssertionError(reason);
+        }
+    }
+
+    @AutoClose
+    private final EventLoop loop = new EventLoop("nodes", fatal -> {});
+
+    private static HttpApi api(Node... nodes) {
+        return new HttpApi(
+                Stream.of(nodes)
+                        .map(node -> URI.create("http://127.0.0.1:" + node.server.port()))
+                        .toList(),
+                "token");
+    }
+
+    private static Reply refusing(Failure failure) {
+        ApiError error = ApiError.of(failure);
+        return Reply.of(error.status(), "application/json", ApiJson.encode(error));
+    }
+
+    private static void assertFails(CompletableFuture<?> call, Failure.Kind kind, String message) {
+        assertThatThrownBy(() -> HttpApi.await(call))
+                .hasMessageContaining(message)
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.kind()).isEqualTo(kind));
+    }
+
+    @Test
+    void leavesAHungNodeAndReturnsWhenItAnswersAgain() {
+        Node hung = new Node(null);
+        try (HttpApi api = api(hung, new Node(GREEN))) {
+            for (int i = 0; i < 20; i++) {
+                assertThat(api.health().join().status()).isEqualTo(Health.Color.GREEN);
+            }
+            assertThat(hung.requests).hasValue(1);
+
+            hung.answer = GREEN;
+            while (hung.requests.get() == 1) {
+                api.health().join();
+            }
+        }
+    }
+
+    @Test
+    void doesNotRepeatAnArbitraryRequestThatMayHaveArrived() {
+        Node other = new Node(GREEN);
+        try (HttpApi api = api(new Node(null), other)) {
+            assertFails(api.call("POST", "/things/_doc", "{}"), Failure.Kind.UNKNOWN, "does not answer");
+            assertThat(other.requests).hasValue(0);
+        }
+    }
+
+    @Test
+    void asksAnotherNodeOnlyAfterAPassingRefusalAndOnlyAFew() {
+        Node[] nodes = Stream.generate(() -> new Node(refusing(Failure.retryable("not now"))))
+                .limit(5)
+                .toArray(Node[]::new);
+        try (HttpApi api = api(nodes)) {
+            assertFails(api.health(), Failure.Kind.RETRYABLE, "not now");
+            assertThat(Stream.of(nodes)
+                            .mapToInt(node -> node.requests.getAndSet(0))
+                            .sum())
+                    .isEqualTo(3);
+
+            Stream.of(nodes).forEach(node -> node.answer = refusing(Failure.conflict("too late")));
+            assertFails(api.orderSwitch("objects", null, 0), Failure.Kind.CONFLICT, "too late");
+            assertThat(Stream.of(nodes).mapToInt(node -> node.requests.get()).sum())
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void anAnswerThatIsNotTheApisIsAFailureToo() {
+        Node proxy = new Node(Reply.of(502, "text/html", "<html>".getBytes(UTF_8)));
+        try (HttpApi api = api(proxy)) {
+            assertFails(api.health(), Failure.Kind.UNKNOWN, "HTTP status 502");
+            proxy.answer = Reply.of(200, "text/html", "<html>".getBytes(UTF_8));
+            assertFails(api.health(), Failure.Kind.UNKNOWN, "not a Health");
+        }
+    }
+}

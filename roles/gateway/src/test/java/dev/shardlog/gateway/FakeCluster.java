@@ -1,0 +1,277 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.cluster.BackendRegistry;
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Link;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The real state machine with no consensus, and logs in memory. Everything here runs on the gateway's loop. */
+final class FakeCluster implements Metadata, ClusterAccess, Network {
+    static final int SHARDS = 4;
+
+    final Map<Integer, List<LogRecord>> logs = new TreeMap<>();
+    final Map<String, Condition> conditions = new TreeMap<>();
+    final Set<String> silent = new TreeSet<>();
+    final Map<Address, String> metadataWaits = new LinkedHashMap<>();
+    final Deque<Runnable> beforeCommits = new ArrayDeque<>();
+    final List<Runnable> heldAppends = new ArrayList<>();
+    ClusterState state = ClusterState.UNCREATED;
+    boolean metadataDown;
+    boolean holdAppends;
+    Failure appendFailure;
+    Duration lastPatience;
+    Duration lastWait;
+
+    private final Loop loop;
+
+    FakeCluster(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Shards 0 and 1 belong to writer-1, and 2 and 3 to writer-2. */
+    void create(int indexers) {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        for (Role role : Role.values()) {
+            int count = role == Role.INDEXER ? indexers : role == Role.WRITER ? 2 : 3;
+            IntStream.rangeClosed(1, count).forEach(n -> expected.put(role.label() + "-" + n, role));
+        }
+        List<BackendSpec> backends =
+                List.of(new BackendSpec("brokers", Role.BROKER), new BackendSpec("objects", Role.OBJECT_LOG));
+        apply(new Command.Create(new Settings("test", SHARDS, 2, 1000, expected), backends, "brokers"));
+        expected.forEach(this::join);
+        apply(new Command.Assign(
+                List.of(new Command.Assign.Move(2, 1, "writer-2"), new Command.Assign.Move(3, 1, "writer-2"))));
+        for (int shard = 0; shard < SHARDS; shard++) {
+            logs.put(shard, new ArrayList<>());
+            cut(shard, "brokers");
+            checkpoint(shard);
+        }
+    }
+
+    void apply(Command command) {
+        state = state.apply(command);
+    }
+
+    void join(String name, Role role) {
+        Member known = state.members().get(name);
+        long replaces = known == null ? 0 : known.incarnation();
+        String backend = role == Role.BROKER ? "brokers" : role == Role.OBJECT_LOG ? "objects" : "";
+        Member member = new Member(name, role, "z", backend, new Address(name, 1), "", replaces + 1, Liveness.UP);
+        apply(new Command.Join(member, replaces));
+        conditions.put(name, Condition.READY);
+    }
+
+    void down(String... names) {
+        for (String name : names) {
+            apply(new Command.Judge(name, state.members().get(name).incarnation(), Liveness.DOWN));
+        }
+    }
+
+    /** Ends the shard's open segment at its tail, and links one whose checkpoint is not durable yet. */
+    void cut(int shard, String backend) {
+        Chain chain = state.shard(shard).chain();
+        Segment last = chain.open();
+        long tail = logs.get(shard).size();
+        List<Placement.Holder> holders = new BackendRegistry(this, backend)
+                .servers().stream().map(Registry.Server::holder).toList();
+        SegmentId id =
+                new SegmentId(shard, chain.epoch(), last == null ? 0 : last.id().number() + 1);
+        Segment.End end = new Segment.End(last == null ? 0 : last.offsetOf(tail), 77, 1000);
+        Link link =
+                new Link(last == null ? null : last.id(), end, Segment.open(id, backend, new Placement(holders), tail));
+        apply(new Command.Extend(List.of(link), List.of()));
+    }
+
+    void checkpoint(int shard) {
+        apply(new Command.Extend(
+                List.of(), List.of(state.shard(shard).chain().open().id())));
+    }
+
+    Ack log(int shard, Write write) {
+        List<LogRecord> log = logs.get(shard);
+        log.add(new LogRecord(log.size(), 1000L + log.size(), write));
+        return new Ack(shard, log.getLast().position(), log.getLast().timestamp());
+    }
+
+    void fill(int shard, int writes) {
+        IntStream.range(0, writes).forEach(n -> log(shard, Write.upsert("things", "id-" + n, "{}")));
+    }
+
+    List<Write> logged() {
+        return logs.values().stream()
+                .flatMap(List::stream)
+                .map(LogRecord::write)
+                .toList();
+    }
+
+    private <T> CompletableFuture<T> later(boolean answers, Supplier<T> answer) {
+        return answers ? CompletableFuture.supplyAsync(answer, loop) : new CompletableFuture<>();
+    }
+
+    private <T> CompletableFuture<T> fromLeader(Supplier<T> answer) {
+        return loop.within(Duration.ofSeconds(metadataDown ? 1 : 60), "the metadata", later(!metadataDown, answer));
+    }
+
+    @Override
+    public ClusterState state() {
+        return state;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {}
+
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command) {
+        return fromLeader(() -> {
+            if (!beforeCommits.isEmpty()) {
+                beforeCommits.remove().run();
+            }
+            apply(command);
+            return state;
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return fromLeader(() -> state);
+    }
+
+    @Override
+    public boolean reachable() {
+        return !metadataDown;
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Condition>> conditions() {
+        return fromLeader(() -> new TreeMap<>(conditions));
+    }
+
+    @Override
+    public CompletableFuture<List<Ack>> append(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience) {
+        WriteRules.check(writes);
+        return later(true, () -> {
+                    lastPatience = patience;
+                    if (appendFailure != null) {
+                        throw appendFailure;
+                    }
+                    List<Ack> acks = writes.stream()
+                            .map(write -> log(write.shard(SHARDS), write))
+                            .toList();
+                    CompletableFuture<List<Ack>> answer = new CompletableFuture<>();
+                    heldAppends.add(() -> answer.complete(acks));
+                    return holdAppends ? answer : completedFuture(acks);
+                })
+                .thenCompose(Function.identity());
+    }
+
+    @Override
+    public CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait) {
+        return later(true, () -> {
+            lastWait = wait;
+            Segment segment = state.shard(shard).chain().covering(from);
+            if (segment == null) {
+                throw new Failure(Failure.Kind.GONE, "cleaned up");
+            }
+            List<LogRecord> records = logs.get(shard).stream()
+                    .filter(record -> record.position() >= from
+                            && record.position() < segment.endPosition().orElse(Long.MAX_VALUE))
+                    .toList();
+            return () ->
+                    new LogPage(records, from + records.size(), segment.id().toString(), segment.backend());
+        });
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        boolean answers = shards.stream()
+                .noneMatch(shard -> silent.contains(state.shard(shard).owner()));
+        return later(
+                answers,
+                () -> shards.stream().collect(Collectors.toMap(shard -> shard, shard ->
+                        (long) logs.get(shard).size())));
+    }
+
+    @Override
+    public boolean canPlace(String backend) {
+        return state.members().values().stream()
+                        .filter(member -> member.up() && member.backend().equals(backend))
+                        .count()
+                >= 2;
+    }
+
+    @Override
+    public CompletableFuture<?> ping(Address writer, Duration timeout) {
+        return later(!silent.contains(writer.host()), () -> Done.DONE);
+    }
+
+    @Override
+    public CompletableFuture<Map<Address, String>> metadataWaits() {
+        return later(true, () -> new LinkedHashMap<>(metadataWaits));
+    }
+
+    @Override
+    public CompletableFuture<List<Address>> stopWaitingFor(Address member) {
+        return later(true, () -> {
+            List<Address> told = List.copyOf(metadataWaits.keySet());
+            metadataWaits.clear();
+            return told;
+        });
+    }
+
+    /** The search client's network, on which no indexer ever answers. */
+    @Override
+    public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        return later(true, () -> {
+            throw Failure.unknown(to + " does not answer");
+        });
+    }
+
+    @Override
+    public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
+        throw new AssertionError("a gateway serves no messages");
+    }
+}

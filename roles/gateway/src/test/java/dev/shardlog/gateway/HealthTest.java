@@ -1,0 +1,136 @@
+package dev.shardlog.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.Health.Color;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+    @AutoClose
+    private final Served served = new Served();
+
+    private void assertHealth(Color color, String... reasons) {
+        Health health = served.api.health().join();
+        assertThat(health.status()).as("%s", health).isEqualTo(color);
+        for (String reason : reasons) {
+            assertThat(health.reasons()).anySatisfy(given -> assertThat(given).contains(reason));
+        }
+    }
+
+    private Served.Answer declareLost(String node) {
+        return served.send("POST", "/_cluster/nodes/" + node + "/_declare_lost", "");
+    }
+
+    @Test
+    void greenWhenEveryNodeIsUpAndCaughtUp() {
+        assertThat(served.get("/_cluster/health").text()).isEqualTo("{\"status\":\"green\",\"reasons\":[]}");
+        served.change(cluster -> cluster.conditions.put("broker-2", new Condition("copying 3 segments", Map.of())));
+        assertHealth(Color.YELLOW, "broker-2: copying 3 segments");
+    }
+
+    @Test
+    void aRestartedBrokerKeepsItYellowUntilItsCopiesAreRecordedAgain() {
+        served.change(cluster -> cluster.down("broker-1"));
+        assertHealth(Color.YELLOW, "broker-1 is down");
+        served.change(cluster -> cluster.join("broker-1", Role.BROKER));
+        assertHealth(Color.YELLOW, "has restarted: 4");
+        served.change(cluster -> {
+            for (int shard = 0; shard < FakeCluster.SHARDS; shard++) {
+                cluster.cut(shard, "brokers");
+                List<Segment> chain = cluster.state.shard(shard).chain().segments();
+                cluster.apply(new Command.Relocate(
+                        chain.getFirst().id(),
+                        chain.getFirst().placement(),
+                        chain.getLast().placement()));
+            }
+        });
+        assertHealth(Color.GREEN);
+    }
+
+    @Test
+    void redWhenAWriterIsSilent() {
+        served.change(cluster -> cluster.silent.add("writer-2"));
+        assertHealth(Color.RED, "no writes are taken by shards 2-3");
+    }
+
+    @Test
+    void aDeadBackendIsRedOnlyForTheShardsOnIt() {
+        served.change(cluster -> cluster.down("object-store-1", "object-store-2"));
+        assertHealth(Color.YELLOW, "object-store-1 is down");
+        served.change(cluster -> {
+            cluster.cut(1, "objects");
+            cluster.checkpoint(1);
+        });
+        assertHealth(Color.RED, "no writes are taken by shard 1", "1 of 3 object stores");
+    }
+
+    @Test
+    void redOnlyOnceNoReplicaAnswers() {
+        served.change(cluster -> cluster.down("indexer-1"));
+        assertHealth(Color.YELLOW, "indexer-1 is down");
+        served.change(cluster -> cluster.conditions.put("indexer-2", Condition.STARTING));
+        assertHealth(Color.RED, "no replica answers queries for shards 0-3");
+    }
+
+    @Test
+    void withoutTheMetadataItAsksTheWritersThemselvesAndSaysWhatIsAwaited() {
+        served.change(cluster -> {
+            cluster.metadataDown = true;
+            cluster.metadataWaits.put(new Address("metadata-2", 1), "waiting for metadata-3");
+        });
+        assertHealth(Color.YELLOW, "metadata store does not answer", "waiting for metadata-3");
+        served.change(cluster -> cluster.silent.add("writer-1"));
+        Status status = served.api.status().join();
+        assertThat(status.confirmed()).isFalse();
+        assertThat(status.unwritable()).containsExactly(0, 1);
+
+        served.api.declareLost("metadata-3").join();
+        assertThat(served.<Boolean>look(cluster -> cluster.metadataWaits.isEmpty()))
+                .isTrue();
+    }
+
+    @Test
+    void onlyANodeThatIsDownCanBeDeclaredLost() {
+        declareLost("nobody").isRefusal(404, "no node 'nobody'");
+        declareLost("broker-1").isRefusal(409, "is up");
+        served.change(cluster -> {
+            cluster.down("broker-1", "broker-2");
+            cluster.beforeCommits.add(() -> cluster.join("broker-2", Role.BROKER));
+        });
+        declareLost("broker-2").isRefusal(409, "started again");
+        served.api.declareLost("broker-1").join();
+        assertThat(served.api.status().join().nodes().subList(0, 2))
+                .extracting(Status.NodeView::liveness)
+                .containsExactly("lost", "up");
+    }
+
+    @Test
+    void metricsShowTheClusterAndThisNodesRequests() {
+        served.change(cluster -> {
+            cluster.fill(0, 7);
+            cluster.conditions.put("broker-1", new Condition("", Map.of("stored_bytes", 1234L)));
+        });
+        served.api.registerConsumer("audit").join();
+        served.get("/_log/shards/9/records");
+        assertThat(served.get("/metrics").text().lines())
+                .contains(
+                        "shardlog_health{status=\"green\"} 1.0",
+                        "shardlog_shards{backend=\"brokers\"} 4.0",
+                        "shardlog_shards{backend=\"objects\"} 0.0",
+                        "shardlog_consumer_lag{consumer=\"audit\"} 7.0",
+                        "shardlog_node_stored_bytes{node=\"broker-1\",role=\"broker\"} 1234.0",
+                        "shardlog_http_request_seconds_count{route=\"GET /_log/shards/{shard}/records\",status=\"404\"} 1");
+        served.api.removeConsumer("audit").join();
+        assertThat(served.get("/metrics").text()).doesNotContain("audit");
+    }
+}
