@@ -296,6 +296,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
+            <org.slf4j.simpleLogger.log.io.microraft>off</org.slf4j.simpleLogger.log.io.microraft>
           </systemPropertyVariables>
         </configuration>
       </plugin>

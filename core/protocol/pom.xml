@@ -16,5 +16,10 @@
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.jqwik</groupId>
+      <artifactId>jqwik</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

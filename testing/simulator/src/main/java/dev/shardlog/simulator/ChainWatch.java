@@ -1,0 +1,48 @@
+package dev.shardlog.simulator;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Checks every state that any node sees against every other. */
+public final class ChainWatch implements Consumer<ClusterState> {
+    private final Map<Long, ClusterState> byVersion = new HashMap<>();
+    private final Map<SegmentId, Segment> segments = new HashMap<>();
+
+    @Override
+    public void accept(ClusterState state) {
+        ClusterState other = byVersion.putIfAbsent(state.version(), state);
+        if (other == null) {
+            state.shards().forEach(shard -> check(state, shard.number(), shard.chain()));
+        } else if (!other.shards().equals(state.shards()) || !other.members().equals(state.members())) {
+            throw new AssertionError("two nodes differ on version " + state.version());
+        }
+    }
+
+    private void check(ClusterState state, int shard, Chain chain) {
+        History.check(chain.head() <= state.needed(shard), "cleanup waits for every consumer", shard, chain.head());
+        long next = chain.head();
+        for (Segment segment : chain.segments()) {
+            History.check(segment.start() == next, "segments meet end to start", shard, next);
+            next = segment.endPosition().orElse(-1);
+            Segment first = segments.merge(segment.id(), segment, (known, seen) -> known.end() == null ? seen : known);
+            History.check(
+                    first.start() == segment.start()
+                            && first.backend().equals(segment.backend())
+                            && (segment.end() == null || segment.end().equals(first.end())),
+                    "an end is written once",
+                    shard,
+                    segment.start());
+        }
+        History.check(chain.segments().isEmpty() || next == -1, "the last segment is open", shard, next);
+    }
+
+    /** How many segments have been linked. */
+    public int segments() {
+        return segments.size();
+    }
+}

@@ -1,0 +1,146 @@
+package dev.shardlog.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.reader.Page;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What clients have sent and been told. Each new fact is checked against all earlier ones, and against the promises. */
+public final class History {
+    /**
+     * A write, as its sender knew it.
+     *
+     * @param ackedBefore the shard's highest acknowledged position when it was first sent, or -1
+     */
+    private record Sent(int producer, int shard, long ackedBefore) {}
+
+    private static final class Slot {
+        final int write;
+        final long timestamp;
+
+        @Nullable
+        String label;
+
+        Slot(int write, long timestamp) {
+            this.write = write;
+            this.timestamp = timestamp;
+        }
+    }
+
+    private final int shards;
+    private final List<Sent> sent = new ArrayList<>();
+    private final Map<Integer, Long> positions = new HashMap<>();
+    private final Set<Integer> acked = new HashSet<>();
+    private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
+    private final long[] ackedUntil;
+
+    public History(int shards) {
+        this.shards = shards;
+        this.ackedUntil = new long[shards];
+        IntStream.range(0, shards).forEach(shard -> logs.add(new TreeMap<>()));
+    }
+
+    /** Makes a write that no other equals. Call it when the write is first sent. */
+    public Write newWrite(int producer, String id, int padding) {
+        int shard = Write.shardOf("catalog", id, shards);
+        sent.add(new Sent(producer, shard, ackedUntil[shard] - 1));
+        return Write.upsert("catalog", id, "{\"n\":" + (sent.size() - 1) + "}" + " ".repeat(padding));
+    }
+
+    public void acked(Write write, Ack ack) {
+        place(write, ack.shard(), ack.position(), ack.timestamp());
+        acked.add(numberOf(write));
+        ackedUntil[ack.shard()] = Math.max(ackedUntil[ack.shard()], ack.position() + 1);
+    }
+
+    /** Records a page that a reader got when it asked for {@code from}. */
+    public void read(int shard, long from, Page page, boolean labelled) {
+        long expected = from;
+        for (LogRecord record : page.records()) {
+            check(record.position() == expected++, "a reader never skips", shard, record.position());
+            Slot slot = place(record.write(), shard, record.position(), record.timestamp());
+            if (labelled) {
+                String label = page.segment().id() + " on " + page.segment().backend();
+                check(slot.label == null || slot.label.equals(label), "one segment holds it", shard, record.position());
+                slot.label = label;
+            }
+        }
+    }
+
+    private Slot place(Write write, int shard, long position, long timestamp) {
+        int number = numberOf(write);
+        Sent origin = sent.get(number);
+        NavigableMap<Long, Slot> log = logs.get(shard);
+        Slot slot = log.computeIfAbsent(position, empty -> new Slot(number, timestamp));
+        check(origin.shard() == shard, "a write is in its own shard", shard, position);
+        check(slot.write == number && slot.timestamp == timestamp, "a position never changes", shard, position);
+        check(positions.computeIfAbsent(number, first -> position) == position, "no write is doubled", shard, position);
+        check(
+                position > origin.ackedBefore(),
+                "a write follows those acknowledged before it was sent",
+                shard,
+                position);
+        Map.Entry<Long, Slot> before = log.lowerEntry(position);
+        Map.Entry<Long, Slot> after = log.higherEntry(position);
+        check(
+                (before == null || before.getValue().timestamp <= timestamp)
+                        && (after == null || after.getValue().timestamp >= timestamp),
+                "timestamps never fall",
+                shard,
+                position);
+        return slot;
+    }
+
+    /** Checks what only the whole log shows. Every position below each tail must have been read, labelled. */
+    public void checkComplete(Map<Integer, Long> tails) {
+        for (int shard = 0; shard < shards; shard++) {
+            NavigableMap<Long, Slot> log = logs.get(shard);
+            long tail = requireNonNull(tails.get(shard));
+            check(log.size() == tail && log.ceilingKey(tail) == null, "nothing released is lost", shard, tail);
+            Map<Integer, Integer> lastOfProducer = new HashMap<>();
+            for (Map.Entry<Long, Slot> slot : log.entrySet()) {
+                int write = slot.getValue().write;
+                Integer earlier = lastOfProducer.put(sent.get(write).producer(), write);
+                check(earlier == null || earlier < write, "a producer's writes keep their order", shard, slot.getKey());
+                check(slot.getValue().label != null, "every write can be read", shard, slot.getKey());
+            }
+        }
+    }
+
+    /** One past the shard's highest acknowledged position. */
+    public long ackedUntil(int shard) {
+        return ackedUntil[shard];
+    }
+
+    public int ackedWrites() {
+        return acked.size();
+    }
+
+    public int shards() {
+        return shards;
+    }
+
+    private static int numberOf(Write write) {
+        String doc = new String(write.doc(), UTF_8);
+        return Integer.parseInt(doc, doc.indexOf(':') + 1, doc.indexOf('}'), 10);
+    }
+
+    static void check(boolean holds, String promise, int shard, long position) {
+        if (!holds) {
+            throw new AssertionError("broken at shard " + shard + ", position " + position + ": " + promise);
+        }
+    }
+}

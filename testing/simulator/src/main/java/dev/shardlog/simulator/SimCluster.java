@@ -1,0 +1,279 @@
+package dev.shardlog.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.broker.Broker;
+import dev.shardlog.broker.BrokerBackend;
+import dev.shardlog.broker.BrokerTuning;
+import dev.shardlog.cluster.BackendRegistry;
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.coordinator.Coordinator;
+import dev.shardlog.log.LogTuning;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.metadata.MetadataTuning;
+import dev.shardlog.objectlog.ObjectBackend;
+import dev.shardlog.objectlog.ObjectLog;
+import dev.shardlog.objectlog.ObjectTuning;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import dev.shardlog.writer.Writer;
+import dev.shardlog.writer.WriterTuning;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Every role that carries the log, on simulated hosts. */
+public final class SimCluster {
+    public static final String BROKERS = "brokers";
+    public static final String OBJECTS = "objects";
+
+    /** How large the cluster is. */
+    public record Shape(int shards, int metadata, int coordinators, int writers, int brokers, int objectLogs) {
+        public static final Shape SMALL = new Shape(4, 3, 1, 2, 3, 2);
+    }
+
+    /** A process, with its handles on the metadata and the backends. */
+    public record Process(SimNode node, MetadataClient metadata, Function<String, Backend> backends) {}
+
+    private static final long RETENTION_MILLIS = 1000;
+
+    /** Small enough that a short run rolls segments, takes checkpoints, fills queues and misses the cache. */
+    private static final WriterTuning WRITER = new WriterTuning(
+            new LogTuning(64, Duration.ofDays(1), 1 << 10),
+            Duration.ofNanos(500_000),
+            64 << 10,
+            4 << 10,
+            32 << 10,
+            Duration.ofSeconds(3));
+
+    private static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
+    private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
+            440,
+            Duration.ofMillis(17),
+            Duration.ofMillis(60),
+            1.0,
+            768 << 10,
+            16 << 10,
+            8,
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(4));
+
+    private final World world;
+    private final SimBucket bucket;
+    private final NavigableMap<String, Role> roles = new TreeMap<>();
+    private final Map<String, Process> processes = new TreeMap<>();
+    private final Map<String, Condition> conditions = new TreeMap<>();
+    private final List<Address> members;
+    private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
+    private ClusterState newest = ClusterState.UNCREATED;
+
+    /** Creates the cluster, and starts every node. */
+    public SimCluster(World world, Shape shape, String backend) {
+        this.world = world;
+        this.bucket = new SimBucket(world);
+        name(Role.METADATA, shape.metadata());
+        name(Role.COORDINATOR, shape.coordinators());
+        name(Role.WRITER, shape.writers());
+        name(Role.BROKER, shape.brokers());
+        name(Role.OBJECT_LOG, shape.objectLogs());
+        this.members = names(Role.METADATA).stream().map(World::addressOf).toList();
+        Command.Create create = new Command.Create(
+                new Settings("simulated", shape.shards(), 0, RETENTION_MILLIS, roles),
+                List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
+                backend);
+        roles.forEach((name, role) -> {
+            SimDisk disk = new SimDisk(world.random());
+            if (role == Role.METADATA) {
+                MetadataMember.create(disk, create);
+            }
+            start(name, disk);
+        });
+    }
+
+    private void name(Role role, int count) {
+        IntStream.rangeClosed(1, count).forEach(number -> roles.put(role.label() + "-" + number, role));
+    }
+
+    /** Starts a node of the cluster on the given disk. */
+    public void start(String name, SimDisk disk) {
+        Process process = attach(name, disk);
+        SimNode node = process.node();
+        Network network = node.network();
+        Metadata metadata = process.metadata();
+        Role role = roleOf(name);
+        String backend = role == Role.BROKER ? BROKERS : role == Role.OBJECT_LOG ? OBJECTS : "";
+        Registry registry = new BackendRegistry(metadata, backend);
+        Member self = new Member(name, role, name, backend, node.address(), "", 0, Registry.Liveness.UP);
+        Presence presence = recorded(new Membership(node, process.metadata(), self));
+        switch (role) {
+            case METADATA -> {
+                MetadataMember member = new MetadataMember(node, network, disk, node.address(), members, METADATA);
+                node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
+            }
+            case COORDINATOR -> new Coordinator(node, metadata, presence);
+            case WRITER -> new Writer(node, network, metadata, presence, process.backends(), WRITER);
+            case BROKER -> new Broker(node, network, disk, registry, presence, BrokerTuning.SMALL);
+            case OBJECT_LOG -> new ObjectLog(node, network, bucket.view(node), registry, presence, OBJECT_LOG);
+            case OBJECT_STORE, INDEXER -> throw new IllegalArgumentException(role.label() + " is not simulated");
+        }
+    }
+
+    /** Starts a process that follows the metadata and can read the backends, but is no member. */
+    public Process attach(String name) {
+        return attach(name, new SimDisk(world.random()));
+    }
+
+    private Process attach(String name, SimDisk disk) {
+        SimNode node = world.start(name, disk);
+        MetadataClient metadata = new MetadataClient(node, node.network(), members);
+        metadata.onChange(() -> saw(metadata.state()));
+        Map<String, Backend> backends = new HashMap<>();
+        Process process = new Process(
+                node,
+                metadata,
+                backend -> backends.computeIfAbsent(backend, unopened -> open(node, metadata, backend)));
+        processes.put(name, process);
+        return process;
+    }
+
+    private static Backend open(SimNode node, Metadata metadata, String backend) {
+        Registry registry = new BackendRegistry(metadata, backend);
+        return backend.equals(BROKERS)
+                ? new BrokerBackend(node, node.network(), registry)
+                : new ObjectBackend(node, node.network(), registry);
+    }
+
+    private Presence recorded(Presence presence) {
+        conditions.put(presence.name(), Condition.STARTING);
+        return new Presence() {
+            @Override
+            public String name() {
+                return presence.name();
+            }
+
+            @Override
+            public long incarnation() {
+                return presence.incarnation();
+            }
+
+            @Override
+            public void renew() {
+                presence.renew();
+            }
+
+            @Override
+            public void report(Condition condition) {
+                conditions.put(name(), condition);
+                presence.report(condition);
+            }
+        };
+    }
+
+    private void saw(ClusterState state) {
+        watchers.forEach(watcher -> watcher.accept(state));
+        if (state.version() > newest.version()) {
+            newest = state;
+        }
+    }
+
+    /** Shows the watcher every state that any process sees. */
+    public void watch(Consumer<ClusterState> watcher) {
+        watchers.add(watcher);
+    }
+
+    /** The newest state that any process has seen. */
+    public ClusterState state() {
+        return newest;
+    }
+
+    /** What keeps the cluster from being green with every shard on its desired backend; empty if nothing does. */
+    public String trouble() {
+        for (String name : roles.keySet()) {
+            Member member = newest.members().get(name);
+            if (!node(name).alive() || member == null || !member.up()) {
+                return name + " is down";
+            }
+            if (!condition(name).ready()) {
+                return name + " waits for " + condition(name).waitingFor();
+            }
+        }
+        for (Shard shard : newest.shards()) {
+            if (!shard.settledOn(shard.desired())) {
+                return "not settled: " + shard;
+            }
+        }
+        return "";
+    }
+
+    public void awaitGreen() {
+        for (int tenths = 0; tenths < 1200 && !trouble().isEmpty(); tenths++) {
+            world.runFor(Duration.ofMillis(100));
+        }
+        if (!trouble().isEmpty()) {
+            throw new AssertionError("the cluster did not converge: " + trouble() + "; " + conditions);
+        }
+    }
+
+    /** Kills a node if it runs, and starts it on the disk as a power loss leaves it. */
+    public void reboot(String name) {
+        node(name).kill();
+        node(name).disk().losePower();
+        start(name, node(name).disk());
+    }
+
+    public Condition condition(String name) {
+        return requireNonNull(conditions.get(name));
+    }
+
+    public Process process(String name) {
+        return requireNonNull(processes.get(name));
+    }
+
+    public SimNode node(String name) {
+        return process(name).node();
+    }
+
+    public Role roleOf(String name) {
+        return requireNonNull(roles.get(name));
+    }
+
+    public List<String> names() {
+        return List.copyOf(roles.keySet());
+    }
+
+    public List<String> names(Role role) {
+        return roles.keySet().stream().filter(name -> roles.get(name) == role).toList();
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public SimBucket bucket() {
+        return bucket;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.shardlog.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Subscription;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A registered consumer that reads every shard in order. Being told that its data is gone breaks a promise. */
+public final class SimConsumer {
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    private final SimCluster.Process process;
+    private final LogReader reader;
+    private final History history;
+    private final long generation;
+    private final boolean labelled;
+    private final NavigableMap<Integer, Long> positions;
+    private boolean following;
+
+    SimConsumer(SimCluster.Process process, LogReader reader, History history, Subscription start, boolean labelled) {
+        this.process = process;
+        this.reader = reader;
+        this.history = history;
+        this.generation = start.generation();
+        this.labelled = labelled;
+        this.positions = new TreeMap<>(start.positions());
+    }
+
+    /** Reads on from where it is, for ever. */
+    public SimConsumer follow() {
+        if (!following) {
+            following = true;
+            positions.keySet().forEach(this::readOn);
+        }
+        return this;
+    }
+
+    /** From now on, lets cleanup have what it has read. */
+    public SimConsumer commit() {
+        SimNode node = process.node();
+        node.every(
+                Duration.ofMillis(700),
+                () -> node.detach(process.metadata()
+                        .commit(new Command.Pass(node.name(), generation, new TreeMap<>(positions)))));
+        return this;
+    }
+
+    public boolean hasReached(Map<Integer, Long> tails) {
+        return positions.equals(tails);
+    }
+
+    public long position(int shard) {
+        return requireNonNull(positions.get(shard));
+    }
+
+    private void readOn(int shard) {
+        SimNode node = process.node();
+        long from = position(shard);
+        node.when(
+                reader.read(shard, from, 1 << node.random().nextInt(6, 16), Duration.ofSeconds(1), labelled),
+                page -> {
+                    history.read(shard, from, page, labelled);
+                    positions.put(shard, page.next());
+                    readOn(shard);
+                },
+                failure -> {
+                    History.check(failure.isPassing(), "a consumer gets its data, not " + failure, shard, from);
+                    node.schedule(PAUSE, () -> readOn(shard));
+                });
+    }
+}

@@ -1,0 +1,27 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int SEEDS = 300;
+
+    @Test
+    void fixedSeedsKeepEveryPromise() {
+        List<Simulation.Summary> runs =
+                LongStream.range(0, SEEDS).parallel().mapToObj(Simulation::run).toList();
+        assertThat(runs.stream().mapToInt(Simulation.Summary::writes).sum()).isGreaterThan(100 * SEEDS);
+        assertThat(runs.stream().mapToInt(Simulation.Summary::faults).sum()).isGreaterThan(5 * SEEDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 16, 41})
+    void aSeedReplays(long seed) {
+        assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed));
+    }
+}
