@@ -208,6 +208,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
     private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft) {
         Endpoint endpoint = order.getFirst();
         List<Endpoint> rest = order.subList(1, order.size());

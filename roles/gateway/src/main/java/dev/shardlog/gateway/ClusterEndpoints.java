@@ -18,11 +18,11 @@ final class ClusterEndpoints {
 
     private final String node;
     private final Metadata metadata;
-    private final ClusterAccess cluster;
+    private final ClusterCalls cluster;
     private final Surveyor surveyor;
     private final Offload offload;
 
-    ClusterEndpoints(String node, Metadata metadata, ClusterAccess cluster, Surveyor surveyor, Offload offload) {
+    ClusterEndpoints(String node, Metadata metadata, ClusterCalls cluster, Surveyor surveyor, Offload offload) {
         this.cluster = cluster;
         this.node = node;
         this.metadata = metadata;

@@ -37,12 +37,12 @@ public final class Gateway implements HttpServer.Handler {
             Function<String, Backend> backends,
             String node,
             String token) {
-        ClusterAccess cluster = new NetworkAccess(loop, network, metadata, backends);
+        ClusterCalls cluster = new NetworkCalls(loop, network, metadata, backends);
         return new Gateway(
                 loop, node, token, metadata, cluster, new SearchClient(loop, network, metadata, cluster::tails));
     }
 
-    Gateway(Loop loop, String node, String token, Metadata metadata, ClusterAccess cluster, SearchClient search) {
+    Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
         this.token = new TokenCheck(token);
         this.offload = new Offload(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);

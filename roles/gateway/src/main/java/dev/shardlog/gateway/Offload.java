@@ -28,6 +28,7 @@ final class Offload {
         return bytes <= INLINE_BYTES ? attempt(task) : run(task);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
     <T> CompletableFuture<T> run(Supplier<T> task) {
         int lane = IntStream.range(0, LANES).reduce(0, (best, next) -> queued[next] < queued[best] ? next : best);
         queued[lane]++;

@@ -32,11 +32,11 @@ final class RecordEndpoints {
     private static final int SHARED_BYTES = 32 << 20;
 
     private final Metadata metadata;
-    private final ClusterAccess cluster;
+    private final ClusterCalls cluster;
     private final Offload offload;
     private int reads;
 
-    RecordEndpoints(Metadata metadata, ClusterAccess cluster, Offload offload) {
+    RecordEndpoints(Metadata metadata, ClusterCalls cluster, Offload offload) {
         this.metadata = metadata;
         this.cluster = cluster;
         this.offload = offload;

@@ -29,14 +29,13 @@ import java.util.stream.IntStream;
 /** Asks the cluster how it is. Every wait is bounded, because operators ask most when something does not answer. */
 final class Surveyor {
     private static final Duration METADATA_WAIT = Duration.ofMillis(700);
-    private static final Duration MEMBER_WAIT = Duration.ofMillis(1100);
     private static final Duration WRITER_WAIT = Duration.ofMillis(900);
 
     private final Loop loop;
     private final Metadata metadata;
-    private final ClusterAccess cluster;
+    private final ClusterCalls cluster;
 
-    Surveyor(Loop loop, Metadata metadata, ClusterAccess cluster) {
+    Surveyor(Loop loop, Metadata metadata, ClusterCalls cluster) {
         this.loop = loop;
         this.metadata = metadata;
         this.cluster = cluster;
@@ -100,7 +99,7 @@ final class Surveyor {
                     answering(synced.isPresent() ? List.of() : state.members(Role.WRITER));
             CompletableFuture<Optional<Map<Address, String>>> waits = synced.isPresent()
                     ? completedFuture(Optional.empty())
-                    : attempt(MEMBER_WAIT, cluster.metadataWaits());
+                    : attempt(METADATA_WAIT, cluster.metadataWaits());
             return CompletableFuture.allOf(conditions, tails, answering, waits)
                     .thenApply(done -> new Survey(
                             state,

@@ -18,10 +18,10 @@ final class WriteEndpoints {
     private static final int ACK_BYTES = 64;
 
     private final Loop loop;
-    private final ClusterAccess cluster;
+    private final ClusterCalls cluster;
     private final Offload offload;
 
-    WriteEndpoints(Loop loop, ClusterAccess cluster, Offload offload) {
+    WriteEndpoints(Loop loop, ClusterCalls cluster, Offload offload) {
         this.loop = loop;
         this.cluster = cluster;
         this.offload = offload;
@@ -32,6 +32,7 @@ final class WriteEndpoints {
                 Replies.ok(Map.of("producer", ProducerId.issue(loop).toString())));
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     CompletableFuture<Reply> append(ApiCall call) {
         String index = call.index();
         return offload.run(call.body().length, () -> {

@@ -49,7 +49,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The real state machine with no consensus, and logs in memory. Everything here runs on the gateway's loop. */
-final class FakeCluster implements Metadata, ClusterAccess, Network {
+final class FakeCluster implements Metadata, ClusterCalls, Network {
     static final int SHARDS = 4;
 
     final Map<Integer, List<LogRecord>> logs = new TreeMap<>();

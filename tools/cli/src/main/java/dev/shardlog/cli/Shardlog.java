@@ -25,6 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DownCommand.class,
             StatusCommand.class,
             SwitchCommand.class,
+            LoadCommand.class,
             InitCommand.class,
             RunCommand.class,
             DeclareLostCommand.class,

@@ -95,7 +95,11 @@ public final class Loader {
         return progress();
     }
 
-    public Progress progress() {
+    public boolean hasSentAny() {
+        return loaded > 0 || bytesInFlight > 0;
+    }
+
+    private Progress progress() {
         return new Progress(loaded, rejected, file.fractionRead());
     }
 

@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Reaches the real cluster, through a router for writes and a reader for the log. */
-final class NetworkAccess implements ClusterAccess {
+final class NetworkCalls implements ClusterCalls {
     /** Reads that arrive this close together share one poll of a writer. */
     private static final Duration READ_PACE = Duration.ofMillis(1);
 
@@ -31,7 +31,7 @@ final class NetworkAccess implements ClusterAccess {
     private final Router router;
     private final LogReader reader;
 
-    NetworkAccess(Loop loop, Network network, MetadataClient metadata, Function<String, Backend> backends) {
+    NetworkCalls(Loop loop, Network network, MetadataClient metadata, Function<String, Backend> backends) {
         this.network = network;
         this.metadata = metadata;
         this.backends = backends;

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * What the endpoints need of the cluster besides its committed metadata and its indexers. It lives on the gateway's
  * loop, and its futures complete there.
  */
-interface ClusterAccess {
+interface ClusterCalls {
     /**
      * Checks a numbered request against {@link WriteRules}, and logs it at most once. It fails in a passing way once
      * {@code patience} is spent. Any thread may call, and does the encoding.

@@ -1,0 +1,204 @@
+package dev.shardlog.cli.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DocumentFileTest {
+    private static final String CSV = "id,title,price\na,\"Kettle, steel\",24.5\nb,Café,3\n";
+    private static final String LINES =
+            "{'id':'a','title':'Kettle, steel','price':24.5}\n{'id':'b','title':'Café','price':3.0}\n";
+    private static final List<String> CLEAN =
+            List.of("a {'id':'a','title':'Kettle, steel','price':24.5}", "b {'id':'b','title':'Café','price':3.0}");
+
+    @TempDir
+    Path folder;
+
+    private final List<String> notes = new ArrayList<>();
+    private ReadOptions options = ReadOptions.DEFAULT;
+
+    /** Single quotes stand for double ones, both ways. */
+    private List<String> read(String name, String text) throws IOException {
+        return read(name, text.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private List<String> read(String name, byte[] bytes) throws IOException {
+        List<String> rows = new ArrayList<>();
+        new DocumentFile(Files.write(folder.resolve(name), bytes), options).read(new RowSink() {
+            @Override
+            public void document(long line, String id, byte[] json) {
+                rows.add(id + " " + new String(json, UTF_8).replace('"', '\''));
+            }
+
+            @Override
+            public void rejected(long line, String reason) {
+                rows.add("line " + line + ": " + reason);
+            }
+
+            @Override
+            public void note(String text) {
+                notes.add(text);
+            }
+        });
+        return rows;
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(text.replace('\'', '"').getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void assertStartWith(List<String> rows, String... starts) {
+        assertThat(rows)
+                .zipSatisfy(List.of(starts), (row, start) -> assertThat(row).startsWith(start));
+    }
+
+    @Test
+    void csvAsPeopleSaveItLoadsLikeTheCleanFile() throws IOException {
+        for (String saved : List.of(
+                CSV,
+                "\uFEFF" + CSV.replace("\n", "\r\n"),
+                CSV.replace("\n", "\r"),
+                CSV.strip(),
+                "\n" + CSV.replace("\n", "\n,,\n\n"),
+                "Spring catalog\nExported,2027-01-05\n\n" + CSV,
+                "Spring catalog,,\n" + CSV.replace("\n", ",\n"),
+                "sep=;\nid;title;price\na;Kettle, steel;24,5\nb;Café;3\n",
+                "id\t title \tprice\na\tKettle, steel\t24.5\nid\t title \tprice\nb\tCafé\t 3\n")) {
+            assertThat(read("f.csv", saved)).as(saved).isEqualTo(CLEAN);
+        }
+    }
+
+    @Test
+    void jsonLoadsAlikeInEveryLayout() throws IOException {
+        for (String saved : List.of(
+                LINES,
+                "\uFEFF\r\n" + LINES.replace("\n", "\r\n\r\n"),
+                "[" + LINES.strip().replace("\n", ",") + "]",
+                LINES.replace("{", "{\n  ").replace(",'", ",\n  '"))) {
+            assertThat(read("f", saved)).as(saved).isEqualTo(CLEAN);
+        }
+        assertThat(read("f.bin", gzip(LINES))).isEqualTo(CLEAN);
+        assertThat(read("f.csv.gz", gzip(CSV))).isEqualTo(CLEAN);
+    }
+
+    @Test
+    void numbersStayExactAndTheReservedIdLeavesTheBody() throws IOException {
+        assertThat(read("f.json", "{'id':1,'_id':'x','n':[1.10,1E+400,123456789012345678901234567890]}\n{'id':7.0}"))
+                .containsExactly("x {'id':1,'n':[1.10,1E+400,123456789012345678901234567890]}", "7.0 {'id':7.0}");
+    }
+
+    @Test
+    void aBadLineCostsOnlyItself() throws IOException {
+        String huge = "{'a':'" + "x".repeat(JsonRows.MAX_ROW_CHARS) + "'}";
+        String wide = "{'a':[" + "{'b':1},".repeat(Limits.DOCUMENT_BYTES / 4) + "1],'c':1}";
+        assertStartWith(
+                read(
+                        "f.jsonl",
+                        String.join(
+                                "\r\n",
+                                "{'id':'cut",
+                                "{'id':1}",
+                                "",
+                                "[1]",
+                                "{'id':{}}",
+                                "{} {}",
+                                huge,
+                                wide,
+                                "{'a':1,'a':2}",
+                                "{'list':[{}]}",
+                                "{'id':2}")),
+                "line 1: malformed JSON: it ends too soon",
+                "1 ",
+                "line 4: it is not a JSON object",
+                "line 5: its id",
+                "line 6: more follows",
+                "line 7: the document is over",
+                "line 8: the document is over",
+                "line 9: the field 'a' appears twice",
+                "line 10: it only wraps a list",
+                "2 ");
+    }
+
+    @Test
+    void rejectedCsvRowsAreNamedByTheLineOnWhichTheyStart() throws IOException {
+        assertStartWith(
+                read("f.csv", "id,text,n\na,'two\r\nlines',1\n\nb,too,many,2\nc,few\nd,,4\ne,x,5\n"),
+                "a {'id':'a','text':'two\\nlines','n':1}",
+                "line 5: the header has 3 cells, but this row has 4",
+                "line 6: the header has 3 cells, but this row has 2",
+                "d {'id':'d','n':4}",
+                "e ");
+    }
+
+    @Test
+    void aColumnHasOneTypeAndDoubtsAreReported() throws IOException {
+        assertThat(read("f.csv", "_id;size;zip;weight;new\n1;10;01234;1.234;TRUE\n2;XL;98765;12;false\n"))
+                .containsExactly(
+                        "1 {'size':'10','zip':'01234','weight':'1.234','new':true}",
+                        "2 {'size':'XL','zip':'98765','weight':'12','new':false}");
+        assertThat(notes)
+                .zipSatisfy(
+                        List.of("line 3 has 'XL'", "line 2 has '01234'", "decimals or thousands"),
+                        (note, cause) -> assertThat(note).contains(cause));
+    }
+
+    @Test
+    void derivedIdsSurviveARerunAndAMendedRowButNeverCollide() throws IOException {
+        List<String> first = read("f.json", "{'a':1}\n{broken\n{'a':1}\n");
+        List<String> mended = read("f.json.gz", gzip("{'a':1}\n{'a':2}\n{'a':1}\n"));
+        assertThat(mended).doesNotHaveDuplicates().contains(first.getFirst(), first.getLast());
+        assertThat(read("g.json", "{'a':1}")).doesNotContainAnyElementsOf(mended);
+        assertThat(read("f.json", "{'a':9}").getFirst().substring(0, 20))
+                .isNotEqualTo(first.getFirst().substring(0, 20));
+    }
+
+    @Test
+    void aChosenIdFieldMustBeInEveryRow() throws IOException {
+        options = new ReadOptions("sku", UTF_8, null, 0);
+        assertThat(read("f.json", "{'_id':'x','sku':'s'}\n{'id':1}"))
+                .containsExactly("s {'sku':'s'}", "line 2: it has no 'sku' to use as its id");
+        assertThatThrownBy(() -> read("f.csv", CSV)).hasMessageContaining("no column is named 'sku'");
+    }
+
+    @Test
+    void aFileThatCannotBeReadNamesTheCause() throws IOException {
+        byte[] gzipped = gzip(CSV);
+        assertThatThrownBy(() -> read("f.csv", CSV.getBytes(ISO_8859_1))).hasMessageContaining("--encoding");
+        assertThatThrownBy(() -> read("f.gz", Arrays.copyOf(gzipped, gzipped.length - 9)))
+                .hasMessageContaining("cut-off gzip");
+        assertThatThrownBy(() -> read("f.json", "[{'id':1},\n{'id' 2}]"))
+                .hasMessageContaining("malformed JSON on line 2");
+        assertThatThrownBy(() -> read("f.json", "[{'id':1},\n")).hasMessageContaining("end-of-input");
+        assertThatThrownBy(() -> read("f.csv", CSV + "c,'open,1\nd,x,2\n"))
+                .hasMessageContaining("line 4 is malformed CSV");
+        assertThatThrownBy(() -> read("f.csv", "a,a\n1,2\n")).hasMessageContaining("'a' twice");
+        assertThatThrownBy(() -> read("f.csv", "a,1\nb,2\n")).hasMessageContaining("--header-line");
+        assertThatThrownBy(() -> new DocumentFile(folder.resolve("none"), options))
+                .hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void optionsOverrideWhatIsToldFromTheFile() throws IOException {
+        options = new ReadOptions(null, UTF_16, ':', 2);
+        assertThat(read("f.csv", "a:b\nid:2024\nx:5\n".getBytes(UTF_16))).containsExactly("x {'id':'x','2024':5}");
+    }
+}

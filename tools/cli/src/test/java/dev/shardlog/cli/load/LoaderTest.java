@@ -1,0 +1,99 @@
+package dev.shardlog.cli.load;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoaderTest {
+    private static final int ROWS = 50_000;
+
+    @TempDir
+    Path folder;
+
+    private final List<String> rejections = new ArrayList<>();
+
+    private Loader loader(Stream<String> lines, Function<List<Write>, CompletableFuture<?>> append) throws IOException {
+        Path file = Files.write(folder.resolve("f.jsonl"), lines.toList());
+        return new Loader(append, "things", new DocumentFile(file, ReadOptions.DEFAULT), new Loader.Listener() {
+            @Override
+            public void rejected(long line, String reason) {
+                rejections.add(line + ": " + reason);
+            }
+
+            @Override
+            public void note(String text) {}
+
+            @Override
+            public void progress(Loader.Progress progress) {}
+        });
+    }
+
+    private static Stream<String> manyRows() {
+        return IntStream.range(0, ROWS).mapToObj(n -> "{\"id\":" + n + ",\"a\":\"" + "x".repeat(1000) + "\"}");
+    }
+
+    @Test
+    void keepsTheOrderAndBoundsWhatIsUnacknowledged() throws IOException {
+        List<String> ids = new ArrayList<>();
+        AtomicLong unacknowledged = new AtomicLong();
+        AtomicLong most = new AtomicLong();
+        Loader.Progress done = loader(manyRows(), writes -> {
+                    writes.forEach(write -> ids.add(write.id()));
+                    long bytes = writes.stream()
+                            .mapToLong(write -> write.doc().length)
+                            .sum();
+                    most.accumulateAndGet(unacknowledged.addAndGet(bytes), Math::max);
+                    // The slowest log there can be: it answers only once the loader waits for it.
+                    return new CompletableFuture<Done>() {
+                        @Override
+                        public Done get(long timeout, TimeUnit unit) {
+                            unacknowledged.addAndGet(-bytes);
+                            return Done.DONE;
+                        }
+                    };
+                })
+                .run();
+        assertThat(done).isEqualTo(new Loader.Progress(ROWS, 0, 1));
+        assertThat(ids)
+                .isEqualTo(IntStream.range(0, ROWS).mapToObj(String::valueOf).toList());
+        assertThat(unacknowledged).hasValue(0);
+        assertThat(most).hasValueBetween(8 << 20, 32 << 20);
+    }
+
+    @Test
+    void aRowThatTheLogWouldRefuseDoesNotSinkItsBatch() throws IOException {
+        Stream<String> lines = Stream.of("{\"id\":1}", "{\"id\":\"" + "x".repeat(513) + "\"}", "{\"id\":3}");
+        Loader.Progress done = loader(lines, writes -> {
+                    WriteRules.check(writes);
+                    return Done.now();
+                })
+                .run();
+        assertThat(done).isEqualTo(new Loader.Progress(2, 1, 1));
+        assertThat(rejections).containsExactly("2: an id must have 1 to 512 bytes, not 513");
+    }
+
+    @Test
+    void aFailedAppendStopsTheLoad() throws IOException {
+        Loader loader = loader(manyRows(), writes -> failedFuture(Failure.unknown("the producer gave up")));
+        assertThatThrownBy(loader::run).isInstanceOf(Failure.class).hasMessage("the producer gave up");
+        assertThat(loader.hasSentAny()).isTrue();
+    }
+}
