@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -21,12 +22,18 @@ public final class FolderDisk implements Disk {
     /** The JDK copies a heap buffer through a direct one of the same size, and keeps that one for each thread. */
     private static final int TRANSFER_BYTES = 1 << 20;
 
+    /** It is supported, but naming its class draws a compiler warning that cannot be turned off. */
+    private static final OpenOption DIRECT = extendedOption("DIRECT");
+
     private final Path folder;
+    private final boolean allowsDirect;
 
     /** Creates the folder, durably, if it is absent. */
     public FolderDisk(Path folder) throws IOException {
         this.folder = folder.toAbsolutePath();
         createDurably(this.folder);
+        // The JDK demands alignment to the file system's block size, which is far larger on ZFS and on network disks.
+        this.allowsDirect = DIRECT_ALIGNMENT % Files.getFileStore(this.folder).getBlockSize() == 0;
     }
 
     @Override
@@ -42,9 +49,22 @@ public final class FolderDisk implements Disk {
     @Override
     public File open(String name) throws IOException {
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE));
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), 1);
         } catch (IOException error) {
             throw unlessFull(error);
+        }
+    }
+
+    @Override
+    public File openDirect(String name) throws IOException {
+        if (!allowsDirect) {
+            return open(name);
+        }
+        try {
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), DIRECT_ALIGNMENT);
+        } catch (IOException | UnsupportedOperationException refused) {
+            // Some file systems, such as an older tmpfs, refuse the option. Any other trouble recurs without it.
+            return open(name);
         }
     }
 
@@ -82,6 +102,16 @@ public final class FolderDisk implements Disk {
         return error;
     }
 
+    private static OpenOption extendedOption(String name) {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField(name)
+                    .get(null);
+        } catch (ReflectiveOperationException missing) {
+            throw new LinkageError("this JDK lacks the module jdk.unsupported", missing);
+        }
+    }
+
     private static void createDurably(Path folder) throws IOException {
         Path parent = folder.getParent();
         if (parent != null && !Files.isDirectory(folder)) {
@@ -99,8 +129,10 @@ public final class FolderDisk implements Disk {
 
     private final class OpenFile implements File {
         private final FileChannel channel;
+        private final int alignment;
 
-        OpenFile(FileChannel channel) {
+        OpenFile(FileChannel channel, int alignment) {
+            this.alignment = alignment;
             this.channel = channel;
         }
 
@@ -111,7 +143,8 @@ public final class FolderDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) throws IOException {
-            for (long at = offset; into.hasRemaining(); ) {
+            // A direct read stops between two pages, or at the end of the file.
+            for (long at = offset; into.hasRemaining() && (at - offset) % alignment == 0; ) {
                 int read = channel.read(nextPart(into), at);
                 if (read < 0) {
                     return;
