@@ -31,8 +31,14 @@ final class Uploader {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+    /** For the comparison of policies: hedge with a request of its own. */
+    static boolean secondCopy;
+
+    static boolean alsoCarry;
+    static int maxCopies = 4;
+
     private static final int MAX_UPLOADS = 64;
-    private static final int MAX_COPIES = 4;
+
     private static final Duration STALL = Duration.ofSeconds(3);
     private static final long MAX_BACKOFF_NS = 250_000_000;
 
@@ -67,7 +73,7 @@ final class Uploader {
         this.fences = fences;
         this.listener = listener;
         this.nextFlushNs = loop.nowNs();
-        this.carryCreditBytes = tuning.objectBytes();
+        this.carryCreditBytes = tuning.carryRatio() > 0 ? tuning.objectBytes() : 0;
     }
 
     boolean isFull() {
@@ -118,6 +124,14 @@ final class Uploader {
         List<Batch> cargo = hasRoom ? chooseCargo() : List.of();
         if (!cargo.isEmpty()) {
             upload(cargo);
+            if (secondCopy) {
+                loop.schedule(alsoCarry ? Duration.ZERO : tuning.carryAfter(), () -> {
+                    List<Batch> late = cargo.stream().filter(Batch::isWanted).toList();
+                    if (!late.isEmpty()) {
+                        upload(late);
+                    }
+                });
+            }
         }
         if (!cargo.isEmpty() || !unconfirmed.isEmpty()) {
             long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
@@ -149,8 +163,9 @@ final class Uploader {
     }
 
     private boolean isOverdue(Batch batch) {
-        return batch.copiesInFlight() > 0
-                && batch.copiesInFlight() < MAX_COPIES
+        return (alsoCarry || !secondCopy)
+                && batch.copiesInFlight() > 0
+                && batch.copiesInFlight() < (alsoCarry ? 6 : maxCopies)
                 && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
     }
 

@@ -1,0 +1,47 @@
+package dev.shardlog.objectlog;
+
+import java.time.Duration;
+
+/** Variations on {@link ObjectTuning}. */
+final class Tunings {
+    /** Small enough that directories, packs and sweeps all happen within seconds. */
+    static final ObjectTuning SMALL = new ObjectTuning(
+            440,
+            Duration.ofMillis(17),
+            Duration.ofMillis(40),
+            1.0,
+            1 << 20,
+            4 << 10,
+            4,
+            Duration.ofSeconds(2),
+            Duration.ofSeconds(3));
+
+    private Tunings() {}
+
+    static ObjectTuning hedged(int gapMs, int carryAfterMs, double carryRatio) {
+        ObjectTuning usual = ObjectTuning.DEFAULT;
+        return new ObjectTuning(
+                Integer.MAX_VALUE,
+                Duration.ofMillis(gapMs),
+                Duration.ofMillis(carryAfterMs),
+                carryRatio,
+                usual.memoryBytes(),
+                usual.objectBytes(),
+                usual.directoryObjects(),
+                usual.packAfter(),
+                usual.sweepEvery());
+    }
+
+    static ObjectTuning withObjectBytes(ObjectTuning tuning, int bytes) {
+        return new ObjectTuning(
+                tuning.putsPerSecond(),
+                tuning.minFlushGap(),
+                tuning.carryAfter(),
+                tuning.carryRatio(),
+                tuning.memoryBytes(),
+                bytes,
+                tuning.directoryObjects(),
+                tuning.packAfter(),
+                tuning.sweepEvery());
+    }
+}
