@@ -33,7 +33,7 @@ public final class Clients {
     private final SimCluster cluster;
     private final World world;
     private final History history;
-    private final SimCluster.Process operator;
+    private final SimCluster.Running operator;
     private final LogReader reader;
     private int producers;
     private int unanswered;
@@ -138,7 +138,7 @@ public final class Clients {
 
     /** Asks for the tails about once a {@code period}, and checks that they cover all that was acknowledged before. */
     public void checkTails(Duration period) {
-        SimCluster.Process process = cluster.attach("getter");
+        SimCluster.Running process = cluster.attach("getter");
         LogReader tails = readerOn(process);
         repeat(process.node(), period, again -> {
             long[] acked = IntStream.range(0, history.shards())
@@ -155,7 +155,7 @@ public final class Clients {
     /** Registers a consumer, which reads nothing until it is told to. */
     public SimConsumer consumer(String name, boolean labelled) {
         ClusterState state = world.await(commit(new Command.Subscribe(name)));
-        SimCluster.Process process = cluster.attach(name);
+        SimCluster.Running process = cluster.attach(name);
         return new SimConsumer(
                 process,
                 readerOn(process),
@@ -195,7 +195,7 @@ public final class Clients {
         return IntStream.range(0, history.shards()).boxed().toList();
     }
 
-    public static LogReader readerOn(SimCluster.Process process) {
+    public static LogReader readerOn(SimCluster.Running process) {
         return new LogReader(
                 process.node(),
                 process.node().network(),

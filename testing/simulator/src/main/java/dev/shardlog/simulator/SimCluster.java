@@ -57,7 +57,7 @@ public final class SimCluster {
     }
 
     /** A process, with its handles on the metadata and the backends. */
-    public record Process(SimNode node, MetadataClient metadata, Function<String, Backend> backends) {}
+    public record Running(SimNode node, MetadataClient metadata, Function<String, Backend> backends) {}
 
     private static final long RETENTION_MILLIS = 1000;
 
@@ -85,7 +85,7 @@ public final class SimCluster {
     private final World world;
     private final SimBucket bucket;
     private final NavigableMap<String, Role> roles = new TreeMap<>();
-    private final Map<String, Process> processes = new TreeMap<>();
+    private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
@@ -120,7 +120,7 @@ public final class SimCluster {
 
     /** Starts a node of the cluster on the given disk. */
     public void start(String name, SimDisk disk) {
-        Process process = attach(name, disk);
+        Running process = attach(name, disk);
         SimNode node = process.node();
         Network network = node.network();
         Metadata metadata = process.metadata();
@@ -143,16 +143,16 @@ public final class SimCluster {
     }
 
     /** Starts a process that follows the metadata and can read the backends, but is no member. */
-    public Process attach(String name) {
+    public Running attach(String name) {
         return attach(name, new SimDisk(world.random()));
     }
 
-    private Process attach(String name, SimDisk disk) {
+    private Running attach(String name, SimDisk disk) {
         SimNode node = world.start(name, disk);
         MetadataClient metadata = new MetadataClient(node, node.network(), members);
         metadata.onChange(() -> saw(metadata.state()));
         Map<String, Backend> backends = new HashMap<>();
-        Process process = new Process(
+        Running process = new Running(
                 node,
                 metadata,
                 backend -> backends.computeIfAbsent(backend, unopened -> open(node, metadata, backend)));
@@ -249,7 +249,7 @@ public final class SimCluster {
         return requireNonNull(conditions.get(name));
     }
 
-    public Process process(String name) {
+    public Running process(String name) {
         return requireNonNull(processes.get(name));
     }
 

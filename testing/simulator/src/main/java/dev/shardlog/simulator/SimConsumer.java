@@ -15,7 +15,7 @@ import java.util.TreeMap;
 public final class SimConsumer {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    private final SimCluster.Process process;
+    private final SimCluster.Running process;
     private final LogReader reader;
     private final History history;
     private final long generation;
@@ -23,7 +23,7 @@ public final class SimConsumer {
     private final NavigableMap<Integer, Long> positions;
     private boolean following;
 
-    SimConsumer(SimCluster.Process process, LogReader reader, History history, Subscription start, boolean labelled) {
+    SimConsumer(SimCluster.Running process, LogReader reader, History history, Subscription start, boolean labelled) {
         this.process = process;
         this.reader = reader;
         this.history = history;
