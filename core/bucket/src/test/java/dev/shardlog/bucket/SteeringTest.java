@@ -1,0 +1,46 @@
+package dev.shardlog.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SteeringTest {
+    private static final long SECOND_NS = 1_000_000_000;
+
+    private final Steering steering = new Steering(3, 0);
+
+    private List<Integer> begin(int calls, long nowNs) {
+        return Stream.generate(() -> {
+                    int endpoint = steering.choose(nowNs);
+                    steering.began(endpoint, nowNs);
+                    return endpoint;
+                })
+                .limit(calls)
+                .toList();
+    }
+
+    @Test
+    void callsAreSpreadEvenly() {
+        assertThat(begin(6, 0)).containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
+    }
+
+    @Test
+    void aSilentEndpointGetsNoCallsUntilItAnswers() {
+        steering.began(1, 0);
+        assertThat(begin(10, SECOND_NS)).doesNotContain(1);
+        steering.ended(1, true, SECOND_NS);
+        assertThat(begin(1, SECOND_NS)).containsExactly(1);
+    }
+
+    @Test
+    void aRefusingEndpointIsUsedOnlyWhenAllRefuse() {
+        steering.began(0, 0);
+        steering.ended(0, false, 0);
+        List<Integer> others = begin(10, 0);
+        assertThat(others).doesNotContain(0);
+        others.forEach(endpoint -> steering.ended(endpoint, false, 0));
+        assertThat(begin(3, 0)).containsExactlyInAnyOrder(0, 1, 2);
+    }
+}

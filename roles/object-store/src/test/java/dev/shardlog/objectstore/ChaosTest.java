@@ -1,0 +1,229 @@
+package dev.shardlog.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.objectstore.History.Op;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
+class ChaosTest {
+    @Test
+    void everyHistoryIsLinearizableAndEveryObjectEndsWithAllItsCopies() {
+        long first = Long.getLong("seed", 0);
+        long answered = LongStream.range(first, first + Long.getLong("seeds", 60))
+                .parallel()
+                .map(seed -> {
+                    try {
+                        return new Run(seed).play().answered;
+                    } catch (AssertionError | RuntimeException failed) {
+                        throw new AssertionError("seed " + seed + ": " + failed.getMessage(), failed);
+                    }
+                })
+                .min()
+                .orElseThrow();
+        assertThat(answered).isPositive();
+    }
+
+    @Test
+    void aSeedReplays() {
+        assertThat(new Run(1).play().world.trace())
+                .isEqualTo(new Run(1).play().world.trace());
+    }
+
+    private static final class Run {
+        final SimStore store;
+        final World world;
+        long answered;
+        private final RandomGenerator random;
+        private final int count;
+        private final Map<String, List<Op>> histories = new TreeMap<>();
+        private final Map<Integer, SimDisk> saved = new TreeMap<>();
+        private boolean stopping;
+        private int steps;
+        private long clock;
+        private int lastLoser = -1;
+
+        Run(long seed) {
+            count = new int[] {3, 3, 3, 3, 3, 4, 5, 1}[(int) (seed % 8)];
+            store = new SimStore(seed, count);
+            world = store.world;
+            random = world.random();
+            if (seed % 10 != 0) {
+                world.wires().skipEncoding();
+            }
+        }
+
+        Run play() {
+            world.wires().setChaos(new double[] {0, 0.002, 0.02}[random.nextInt(3)]);
+            request();
+            for (int fault = 0; fault < 25; fault++) {
+                world.runFor(millis(2000));
+                injectFault();
+            }
+            stopping = true;
+            world.wires().setChaos(0);
+            world.runFor(Duration.ofSeconds(10));
+            reviveAll();
+            store.settle();
+            histories.forEach(this::judge);
+            return this;
+        }
+
+        private void judge(String key, List<Op> history) {
+            int value = world.await(store.get(0, key)).orElse(History.ABSENT);
+            history.add(new Op(false, value, ++clock, ++clock));
+            assertThat(History.isLinearizable(history))
+                    .as("%s: %s", key, history)
+                    .isTrue();
+            assertThat(store.copies(key))
+                    .as("copies of %s", key)
+                    .isEqualTo(value == History.ABSENT ? 0 : Math.min(3, count));
+        }
+
+        private Duration millis(int most) {
+            return Duration.ofNanos(random.nextLong(most * 1_000_000L));
+        }
+
+        /** Keys come and go, so that tombstones grow old enough to be removed. */
+        private String key() {
+            return "k" + (1000 + steps / 60 + random.nextInt(4));
+        }
+
+        private void request() {
+            int node = random.nextInt(count);
+            if (!stopping) {
+                world.after(millis(40), this::request);
+                store.hosts[node].execute(() -> request(node, ++steps, key()));
+            }
+        }
+
+        private void request(int node, int value, String key) {
+            long start = ++clock;
+            switch (random.nextInt(6)) {
+                case 0 -> write(node, List.of(key), value, store.put(node, key, value));
+                case 1 -> {
+                    List<String> keys = List.of(key, key()).stream().distinct().toList();
+                    write(node, keys, History.ABSENT, store.delete(node, keys));
+                }
+                case 2 -> then(node, store.list(node, key), page -> listed(key, page, start));
+                default -> then(node, store.get(node, key), size -> read(key, size.orElse(History.ABSENT), start));
+            }
+        }
+
+        private void write(int node, List<String> keys, int value, CompletableFuture<?> outcome) {
+            for (String key : keys) {
+                List<Op> history = histories.computeIfAbsent(key, any -> new ArrayList<>());
+                Op unknown = new Op(true, value, ++clock, History.NEVER);
+                history.add(unknown);
+                then(
+                        node,
+                        outcome,
+                        done -> history.set(history.indexOf(unknown), new Op(true, value, unknown.start(), ++clock)));
+            }
+        }
+
+        private void listed(String after, Quorums.Listing page, long start) {
+            Map<String, Integer> sizes = new TreeMap<>();
+            page.entries().forEach(entry -> sizes.put(entry.key(), entry.size()));
+            for (String key : histories.keySet()) {
+                if (key.compareTo(after) > 0
+                        && (!page.truncated()
+                                || key.compareTo(page.entries().getLast().key()) <= 0)) {
+                    read(key, sizes.getOrDefault(key, History.ABSENT), start);
+                }
+            }
+        }
+
+        private void read(String key, int value, long start) {
+            histories.computeIfAbsent(key, any -> new ArrayList<>()).add(new Op(false, value, start, ++clock));
+        }
+
+        private <T> void then(int node, CompletableFuture<T> outcome, Consumer<T> succeeded) {
+            store.hosts[node].when(
+                    outcome,
+                    value -> {
+                        answered++;
+                        succeeded.accept(value);
+                    },
+                    failure -> assertThat(failure.isPassing())
+                            .as(failure.getMessage())
+                            .isTrue());
+        }
+
+        private void injectFault() {
+            int node = random.nextInt(count);
+            SimNode host = store.hosts[node];
+            switch (random.nextInt(9)) {
+                case 0 -> {
+                    host.pause();
+                    world.after(millis(3000), host::resume);
+                }
+                case 1 -> {
+                    String other = SimStore.name(random.nextInt(count));
+                    Wires.Rule rule = world.wires()
+                            .hold(sent ->
+                                    sent.from().equals(host.name()) && sent.to().equals(other));
+                    world.after(millis(3000), rule::lift);
+                }
+                case 2 -> world.after(millis(3000), world.wires().isolate(host.name())::lift);
+                case 3 -> {
+                    store.disk(node).losePowerAfter(random.nextInt(20));
+                    world.runFor(millis(1500));
+                }
+                case 4 -> {
+                    for (SimNode each : store.hosts) {
+                        each.kill();
+                        each.disk().losePower();
+                    }
+                }
+                case 5 ->
+                    store.disk(node)
+                            .setMaxDelay(millis(random.nextBoolean() ? 5 : 300).plusMillis(1));
+                default -> loseDisk(node);
+            }
+            saved.putIfAbsent(node, store.disk(node).copy());
+            reviveAll();
+        }
+
+        /** The promise covers one lost disk at a time, so the last one must have been made good. */
+        private void loseDisk(int node) {
+            if (count == 1
+                    || (lastLoser >= 0 && !store.nodes[lastLoser].waitingFor().isEmpty())) {
+                return;
+            }
+            lastLoser = node;
+            SimDisk old = saved.remove(node);
+            store.restart(node, old == null || random.nextInt(3) == 0 ? store.emptyDisk() : old);
+            if (random.nextInt(3) == 0) {
+                for (SimNode each : store.hosts) {
+                    each.kill();
+                }
+            }
+        }
+
+        private void reviveAll() {
+            for (int node = 0; node < count; node++) {
+                if (stopping) {
+                    store.disk(node).losePowerAfter(-1);
+                    store.disk(node).setMaxDelay(Duration.ofMillis(1));
+                }
+                if (!store.hosts[node].alive()) {
+                    store.restart(node, store.disk(node));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package dev.shardlog.objectstore;
+
+import static dev.shardlog.objectstore.BucketContract.failureOf;
+import static dev.shardlog.objectstore.SimStore.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.objectstore.Messages.StoreWrite;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Each test forces one way in which three copies could go wrong. */
+class ReplicationTest {
+    private final SimStore store = new SimStore(1, 3);
+    private final World world = store.world;
+
+    private Optional<Integer> get(int node, String key) {
+        return world.await(store.get(node, key));
+    }
+
+    private Wires.Rule dropWritesTo(int node) {
+        return world.wires()
+                .drop(sent -> sent.request() instanceof StoreWrite && sent.to().equals(name(node)));
+    }
+
+    private void flipLastBit(int node) {
+        String file = store.objectFiles(node).getFirst();
+        try (var open = store.disk(node).open(file)) {
+            store.disk(node).flipBit(file, open.size() - 1);
+        } catch (IOException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+
+    @Test
+    void oneDeadNodeCostsNoTime() {
+        store.hosts[2].kill();
+        long startNs = world.nowNs();
+        world.await(store.put(0, "a", 10));
+        assertThat(get(1, "a")).contains(10);
+        assertThat(Duration.ofNanos(world.nowNs() - startNs)).isLessThan(Duration.ofMillis(20));
+    }
+
+    @Test
+    void aPutOnOneDiskIsNotAcknowledgedAndIsShownOnlyOnceItIsOnTwo() {
+        dropWritesTo(1);
+        store.hosts[2].kill();
+        assertThat(failureOf(() -> world.await(store.put(0, "a", 10))).kind()).isEqualTo(Failure.Kind.UNKNOWN);
+        assertThat(store.copies("a")).isEqualTo(1);
+        assertThat(world.await(store.list(0, "")).entries()).hasSize(1);
+        assertThat(store.copies("a")).isEqualTo(2);
+    }
+
+    @Test
+    @Tag("trap-7")
+    void aWipedNodeDoesNotSayAbsentWhileTheOtherCopyIsOutOfReach() {
+        store.hosts[2].pause();
+        dropWritesTo(2);
+        world.await(store.put(0, "a", 10));
+        Wires.Rule cutOff = world.wires().isolate(name(0));
+        store.hosts[2].resume();
+        store.restart(1, store.emptyDisk());
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(store.copies("a")).isEqualTo(1);
+        assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+        assertThat(store.nodes[1].waitingFor()).contains(name(0));
+        cutOff.lift();
+        store.settle();
+        assertThat(store.copies("a")).isEqualTo(3);
+    }
+
+    @Test
+    void aVoteFromBeforeAWipeDoesNotMakeAQuorumWithALateOne() {
+        store.disk(0).setCapacity(0);
+        Wires.Rule late = world.wires()
+                .hold(sent -> sent.request() instanceof StoreWrite && sent.to().equals(name(2)));
+        CompletableFuture<Entry> put = store.put(0, "a", 10);
+        world.runFor(Duration.ofMillis(20));
+        assertThat(store.nodes[1].shelf().get("a")).isNotNull();
+        store.restart(1, store.emptyDisk());
+        store.awaitWhole();
+        assertThat(store.copies("a")).isZero();
+        dropWritesTo(1);
+        late.lift();
+        assertThat(late.hits()).isPositive();
+        assertThat(failureOf(() -> world.await(put)).isPassing()).isTrue();
+    }
+
+    @Test
+    void aDeleteDoesNotComeBackFromAnOldDiskAfterItsTombstoneHasGone() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        SimDisk old = store.disk(1).copy();
+        world.await(store.delete(0, List.of("a")));
+        store.settle();
+        assertThat(store.objectFiles(0)).isEmpty();
+        store.restart(0, store.disk(0));
+        store.restart(1, old);
+        store.restart(2, store.disk(2));
+        assertThat(store.copies("a")).isEqualTo(1);
+        store.settle();
+        assertThat(get(1, "a")).isEmpty();
+        assertThat(store.objectFiles(1)).isEmpty();
+    }
+
+    @Test
+    void aFileThatVanishesIsRestoredAndNotTakenForADelete() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        store.disk(0).delete(store.objectFiles(0).getFirst());
+        for (int node = 0; node < 3; node++) {
+            store.restart(node, store.disk(node));
+        }
+        store.settle();
+        assertThat(store.copies("a")).isEqualTo(3);
+    }
+
+    @Test
+    void twoEmptyDisksAreALoudErrorAndNotAnEmptyBucket() {
+        store.restart(0, store.emptyDisk());
+        store.restart(1, store.emptyDisk());
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+        assertThat(store.nodes[0].waitingFor()).contains("empty disk");
+    }
+
+    @Test
+    void aDamagedCopyIsNeverServedAndTheScrubReplacesIt() {
+        world.await(store.put(0, "a", 100_000));
+        store.settle();
+        flipLastBit(0);
+        flipLastBit(1);
+        assertThat(get(0, "a")).contains(100_000);
+        store.settle();
+        flipLastBit(2); // Nothing reads this one but the scrub.
+        store.disk(1).flipBit(store.objectFiles(1).getFirst(), 20);
+        store.settle();
+        for (int node = 0; node < 3; node++) {
+            assertThat(store.objectFiles(node)).hasSize(1);
+            world.await(store.nodes[node].shelf().verify("a"));
+        }
+    }
+
+    @Test
+    void threeDamagedCopiesAreUnknownAndNotAbsent() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        List.of(0, 1, 2).forEach(this::flipLastBit);
+        assertThat(failureOf(() -> get(0, "a")).isPassing()).isTrue();
+        assertThat(store.nodes[0].waitingFor()).contains("'a'");
+    }
+
+    @Test
+    void twoUnreadableHeadersDoNotOutvoteTheLastCopy() {
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        store.disk(0).flipBit(store.objectFiles(0).getFirst(), 20);
+        store.disk(1).flipBit(store.objectFiles(1).getFirst(), 20);
+        for (int node = 0; node < 3; node++) {
+            store.restart(node, store.disk(node));
+        }
+        store.settle();
+        assertThat(store.copies("a")).isEqualTo(3);
+        assertThat(store.objectFiles(0)).hasSize(1);
+    }
+
+    @Test
+    void aLoneProcessWithAnUnreadableFileOrAnEmptyDiskDoesNotServe() {
+        SimStore lone = new SimStore(1, 1);
+        lone.world.await(lone.put(0, "a", 10));
+        lone.disk(0).flipBit(lone.objectFiles(0).getFirst(), 20);
+        for (SimDisk disk : List.of(lone.disk(0), lone.emptyDisk())) {
+            lone.restart(0, disk);
+            lone.world.runFor(Duration.ofSeconds(5));
+            assertThat(failureOf(() -> lone.world.await(lone.get(0, "a"))).isPassing())
+                    .isTrue();
+            assertThat(lone.nodes[0].waitingFor()).contains("restore");
+        }
+    }
+
+    @Test
+    @Tag("trap-37")
+    void fullDisksRefusePutsAndStillDelete() {
+        for (int node = 0; node < 3; node++) {
+            store.disk(node).setCapacity(20_000);
+        }
+        world.await(store.put(0, "a", 10_000));
+        assertThat(failureOf(() -> world.await(store.put(0, "b", 10_000)))).hasMessageContaining("full");
+        world.await(store.delete(0, List.of("a")));
+        store.settle();
+        world.await(store.put(0, "b", 10_000));
+    }
+
+    @Test
+    void aFailedFsyncStopsTheNode() {
+        AtomicReference<Throwable> cause = new AtomicReference<>();
+        store.hosts[1].onFatal(cause::set);
+        store.disk(1).failNextSync();
+        world.await(store.put(0, "a", 10));
+        world.runFor(Duration.ofMillis(10));
+        assertThat(cause.get()).hasMessageContaining("fsync");
+    }
+}

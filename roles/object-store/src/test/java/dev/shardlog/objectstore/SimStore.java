@@ -1,0 +1,124 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.objectstore.Messages.Span;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The replicated store in a simulated world. An object's contents follow from its size. */
+final class SimStore {
+    static final StoreTuning TUNING = new StoreTuning(4, Duration.ofMillis(200), 8 << 20, 4096);
+
+    final World world;
+    final SimNode[] hosts;
+    final StoreNode[] nodes;
+
+    SimStore(long seed, int count) {
+        world = new World(seed);
+        hosts = new SimNode[count];
+        nodes = new StoreNode[count];
+        for (int node = 0; node < count; node++) {
+            SimDisk disk = emptyDisk();
+            try {
+                ObjectStore.create(disk);
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+            restart(node, disk);
+        }
+        awaitWhole();
+    }
+
+    static String name(int node) {
+        return "store-" + node;
+    }
+
+    SimDisk emptyDisk() {
+        return new SimDisk(world.random());
+    }
+
+    SimDisk disk(int node) {
+        return hosts[node].disk();
+    }
+
+    void restart(int node, SimDisk disk) {
+        if (hosts[node] != null) {
+            hosts[node].kill();
+        }
+        disk.losePowerAfter(-1);
+        List<Address> all = IntStream.range(0, hosts.length)
+                .mapToObj(each -> World.addressOf(name(each)))
+                .toList();
+        hosts[node] = world.start(name(node), disk);
+        try {
+            nodes[node] = new StoreNode(hosts[node], hosts[node].network(), disk, all, node, TUNING);
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    boolean isWhole() {
+        return Arrays.stream(hosts).allMatch(SimNode::alive)
+                && Arrays.stream(nodes).allMatch(node -> node.waitingFor().isEmpty());
+    }
+
+    void awaitWhole() {
+        world.runUntil(Duration.ofMinutes(1), "every node to be whole", this::isWhole);
+    }
+
+    /** Runs long enough for third copies to be made and tombstones to go. */
+    void settle() {
+        awaitWhole();
+        world.runFor(Duration.ofSeconds(15));
+    }
+
+    long copies(String key) {
+        return Arrays.stream(nodes)
+                .filter(node -> node.shelf().get(key) != null)
+                .count();
+    }
+
+    List<String> objectFiles(int node) {
+        return disk(node).list().stream()
+                .filter(name -> name.endsWith(".object"))
+                .toList();
+    }
+
+    CompletableFuture<Entry> put(int node, String key, int size) {
+        byte[] contents = BucketContract.bytes(size);
+        return nodes[node].quorums().put(key, contents, Bytes.crc32c(contents, 0, size));
+    }
+
+    CompletableFuture<Done> delete(int node, List<String> keys) {
+        return nodes[node].quorums().delete(keys);
+    }
+
+    /** The size of the key's object, whose bytes it checks. */
+    CompletableFuture<Optional<Integer>> get(int node, String key) {
+        return nodes[node]
+                .quorums()
+                .get(key, size -> new Quorums.Range(0, size))
+                .thenApply(found -> found.map(part -> {
+                    if (!Arrays.equals(
+                            part.bytes(), BucketContract.bytes(part.entry().size()))) {
+                        throw new AssertionError("wrong bytes for " + key);
+                    }
+                    return part.entry().size();
+                }));
+    }
+
+    CompletableFuture<Quorums.Listing> list(int node, String after) {
+        return nodes[node].quorums().list(new Span("", after, TUNING.pageEntries()));
+    }
+}
