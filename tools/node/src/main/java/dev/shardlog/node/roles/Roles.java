@@ -8,6 +8,7 @@ import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.objectstore.ObjectStore;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 
@@ -19,12 +20,15 @@ public final class Roles {
     public static void create(NodeConfig node, DataFolder data, Command.Create first) throws IOException {
         if (node.role() == Role.METADATA) {
             MetadataMember.create(data.disk(), first);
+        } else if (node.role() == Role.OBJECT_STORE) {
+            ObjectStore.create(data.disk());
         }
     }
 
     public static void start(Node node, Host main) {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
+            case OBJECT_STORE -> ObjectStoreRole.start(node, main);
             case INDEXER -> IndexerRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
             default ->
