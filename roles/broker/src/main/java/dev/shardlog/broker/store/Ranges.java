@@ -72,8 +72,4 @@ public record Ranges(List<Span> spans) {
         }
         return new Ranges(left);
     }
-
-    public Ranges within(Ranges other) {
-        return minus(minus(other));
-    }
 }

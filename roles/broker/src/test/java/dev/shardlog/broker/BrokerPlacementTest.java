@@ -1,0 +1,113 @@
+package dev.shardlog.broker;
+
+import static dev.shardlog.broker.Scene.SEGMENT;
+import static dev.shardlog.broker.Scene.between;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.Registry.Server;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.testkit.TestAppender;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Where segments go, and what a bad broker costs a writer. */
+class BrokerPlacementTest {
+    private static List<Server> servers(int count, int zones) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new Server(
+                        "broker-" + index, "zone-" + index % zones, new Address("host", index), index + 1, Liveness.UP))
+                .toList();
+    }
+
+    private static List<Holder> choose(int shard, List<Server> servers, Predicate<Server> usable) {
+        return Placements.choose(shard, servers, usable).orElseThrow().holders();
+    }
+
+    @Test
+    void copiesGoToDistinctZonesAndSpreadEvenly() {
+        Map<String, Integer> load = new TreeMap<>();
+        for (int shard = 0; shard < 4096; shard++) {
+            List<Holder> holders = choose(shard, servers(12, 3), server -> true);
+            assertThat(holders.stream().map(holder -> holder.incarnation() % 3)).doesNotHaveDuplicates();
+            holders.forEach(holder -> load.merge(holder.name(), 1, Integer::sum));
+        }
+        assertThat(load.values())
+                .hasSize(12)
+                .allSatisfy(shards -> assertThat(shards).isBetween(900, 1150));
+    }
+
+    @Test
+    void losingABrokerMovesOnlyItsShards() {
+        List<Server> servers = servers(9, 3);
+        Server gone = servers.get(4);
+        for (int shard = 0; shard < 256; shard++) {
+            List<Holder> before = choose(shard, servers, server -> true);
+            List<Holder> after = choose(shard, servers, server -> !server.equals(gone));
+            assertThat(after.equals(before)).isEqualTo(!before.contains(gone.holder()));
+        }
+    }
+
+    @Test
+    void thereIsNoPlacementWithoutThreeBrokersOfWhichTwoAreUsable() {
+        assertThat(Placements.choose(0, servers(2, 2), server -> true)).isEmpty();
+        assertThat(Placements.choose(0, servers(3, 3), server -> server.incarnation() == 1))
+                .isEmpty();
+    }
+
+    @Test
+    void oneFlushIsOneMessageForEachBroker() {
+        Scene scene = new Scene();
+        Wires.Rule appends = scene.wires.hold(message -> message.request() instanceof AppendBlocks);
+        IntStream.range(0, 50)
+                .forEach(shard -> scene.open(new SegmentId(shard, 1, 0)).appendBlocks(3));
+        scene.runMillis(10);
+        assertThat(appends.hits()).isEqualTo(3);
+    }
+
+    @Test
+    void anUnreachableBrokerDelaysNothingAndIsAvoidedUntilItAnswersSteadily() {
+        Scene scene = new Scene();
+        TestAppender writer = scene.open(SEGMENT);
+        Wires.Rule cut = scene.wires.drop(between("W", "C"));
+        for (int block = 0; block < 500; block++) {
+            writer.appendBlocks(1);
+            scene.runMillis(10);
+            assertThat(writer.allDurable()).isTrue();
+        }
+        assertThat(scene.writtenTo(0)).containsExactlyInAnyOrder("A", "B");
+
+        for (int blink = 0; blink < 10; blink++) {
+            cut.lift();
+            scene.runMillis(400);
+            cut = scene.wires.drop(between("W", "C"));
+            scene.runMillis(900);
+            assertThat(scene.writtenTo(0)).hasSize(2);
+        }
+        cut.lift();
+        scene.await("a pardon", () -> scene.writtenTo(0).size() == 3);
+        assertThat(writer.broken()).isNull();
+    }
+
+    @Test
+    void theBacklogForAPausedBrokerIsBounded() {
+        Scene scene = new Scene();
+        scene.wires.skipEncoding();
+        TestAppender writer = scene.open(SEGMENT);
+        scene.brokers.node("C").pause();
+        for (int mebibytes = 0; mebibytes < 66; mebibytes++) {
+            writer.append(1, 1 << 20);
+            scene.await("confirmation", writer::allDurable);
+        }
+        assertThat(scene.world.nowNs()).isLessThan(Duration.ofSeconds(1).toNanos());
+        assertThat(scene.writtenTo(0)).containsExactlyInAnyOrder("A", "B");
+    }
+}
