@@ -37,6 +37,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     /** S3 closes a connection that has been idle for about 20 s, and the SDK's pool one idle for 5 s. */
     private static final Duration WARM_PERIOD = Duration.ofSeconds(4);
 
+    /** Enough calls that the JVM has compiled the SDK's path, and the bundled store's. */
+    private static final int REHEARSALS = 400;
+
     private static final String WARM_UP_KEY = "warm-up";
 
     private final Loop loop;
@@ -72,7 +75,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     /**
-     * For a node whose first PUT must be as quick as any other: stores one small object now, and keeps about this many
+     * For a node whose first PUT must be as quick as any other: stores one small object, rehearses, and keeps about this many
      * connections open. Any thread may call, once.
      */
     public void keepWarm(int connections) {
@@ -82,10 +85,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             }
         };
         loop.execute(() -> {
-            loop.detach(loop.retry(PROBE_PERIOD, () -> !closed, () -> put(WARM_UP_KEY, new byte[1])));
+            loop.detach(loop.retry(PROBE_PERIOD, () -> !closed, () -> put(WARM_UP_KEY, new byte[1]))
+                    .thenRun(() -> rehearse(REHEARSALS)));
             touch.run();
             loop.every(WARM_PERIOD, touch);
         });
+    }
+
+    private void rehearse(int left) {
+        if (left > 0) {
+            loop.detach(call(this::headBucket).thenRun(() -> rehearse(left - 1)));
+        }
     }
 
     /** The value of the header {@code x-amz-checksum-crc32c}. */

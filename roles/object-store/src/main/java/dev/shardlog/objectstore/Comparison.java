@@ -21,6 +21,10 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      * @param byNode leaves out the nodes that have nothing
      */
     record Row(Entry newest, Map<Integer, Entry> byNode) {
+        boolean hasNewest(int node) {
+            return newest.equals(byNode.get(node));
+        }
+
         long copies() {
             return byNode.values().stream().filter(newest::equals).count();
         }

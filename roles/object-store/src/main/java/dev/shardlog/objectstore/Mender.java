@@ -169,20 +169,22 @@ final class Mender {
         private boolean isRevenant(Row row, List<Standing> standings) {
             return witnesses(row, standings) == 2
                     && row.byNode().keySet().stream()
-                            .noneMatch(node -> standings.get(node).caughtUp());
+                            .noneMatch(node ->
+                                    row.hasNewest(node) && standings.get(node).caughtUp());
         }
 
-        /** Whether a tombstone has done its work: no holder has anything older, or will take it. */
+        /** Whether a tombstone has done its work: no holder has an older object, or will take one. */
         private boolean isSpent(Row row, List<Standing> standings) {
             return row.newest().version() <= shelf.horizon()
+                    && row.byNode().values().stream().noneMatch(Entry::live)
                     && row.copies() + witnesses(row, standings) == peers.copies();
         }
 
-        /** The holders that have nothing for the key, and whose horizon says that this is right. */
+        /** The holders that lack the newest entry, and whose horizon says that this is right. */
         private long witnesses(Row row, List<Standing> standings) {
             return IntStream.range(0, peers.count())
                     .filter(node -> peers.holds(node, row.newest().key())
-                            && !row.byNode().containsKey(node)
+                            && !row.hasNewest(node)
                             && standings.get(node).horizon() >= row.newest().version())
                     .count();
         }

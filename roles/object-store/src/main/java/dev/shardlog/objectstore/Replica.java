@@ -109,11 +109,9 @@ final class Replica {
 
     private CompletableFuture<Done> adopt(StoreAdopt adopt) {
         checkToken(adopt.token());
-        List<Entry> wanted = new ArrayList<>();
-        for (Entry entry : lacking(adopt.entries())) {
-            if (shelf.get(entry.key()) != null || entry.version() > shelf.horizon()) {
-                wanted.add(entry);
-            } else if (entry.live()) {
+        List<Entry> wanted = lacking(adopt.entries());
+        for (Entry entry : wanted) {
+            if (entry.live() && entry.version() <= shelf.horizon()) {
                 throw Failure.retryable("'" + entry.key() + "' has been deleted since");
             }
         }

@@ -261,7 +261,7 @@ final class S3Api implements HttpServer.Handler {
     private static QueryStringDecoder decode(String uri) {
         try {
             QueryStringDecoder decoder = new QueryStringDecoder(uri);
-            var unused = List.of(decoder.path(), decoder.parameters()); // It decodes, and fails, on first use.
+            var _ = List.of(decoder.path(), decoder.parameters()); // It decodes, and fails, on first use.
             return decoder;
         } catch (IllegalArgumentException malformed) {
             throw new Refusal(400, "InvalidURI", "malformed URI: " + malformed.getMessage());

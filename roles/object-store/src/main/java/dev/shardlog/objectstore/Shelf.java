@@ -56,6 +56,7 @@ final class Shelf {
     private final NavigableMap<String, Copy> copies = new TreeMap<>(Entry.KEY_ORDER);
     private final NavigableSet<String> damaged = new TreeSet<>(Entry.KEY_ORDER);
     private final Set<String> unreadable = new LinkedHashSet<>();
+    private final List<String> dropped = new ArrayList<>();
     private List<String> unused = new ArrayList<>();
     private boolean blank = true;
     private long horizon;
@@ -222,27 +223,34 @@ final class Shelf {
     /** Forgets an entry, unless a newer one has replaced it. */
     void drop(Entry entry) {
         if (entry.equals(get(entry.key()))) {
-            forget(requireNonNull(copies.remove(entry.key())));
+            Copy copy = requireNonNull(copies.remove(entry.key()));
+            if (entry.live()) {
+                dropped.add(copy.held().file.name());
+            }
+            forget(copy);
         }
     }
 
-    /** Records that this disk has caught up as far as a horizon, which makes unreadable files needless. */
+    /**
+     * Records that this disk has caught up as far as a horizon. Unreadable files are needless then, and dropped objects
+     * must be gone for good, since nothing here would keep them from coming back at the next start.
+     */
     CompletableFuture<Done> raiseHorizon(long to) {
         long raised = Math.max(horizon, to);
-        if (raised == horizon && !blank && unreadable.isEmpty()) {
+        if (raised == horizon && !blank && unreadable.isEmpty() && dropped.isEmpty()) {
             return Done.now();
         }
-        List<String> needless = List.copyOf(unreadable);
+        List<String> needless = new ArrayList<>(unreadable);
+        needless.addAll(dropped);
         return janitor.run(() -> {
-                    for (String name : needless) {
-                        disk.delete(name);
-                    }
+                    delete(needless);
                     return ObjectFile.write(disk, HORIZON_FILE, List.of(), raised, new byte[0]);
                 })
                 .thenApply(written -> {
                     horizon = raised;
                     blank = false;
                     unreadable.clear();
+                    dropped.clear();
                     return Done.DONE;
                 });
     }
@@ -290,13 +298,15 @@ final class Shelf {
     private void deleteUnused() {
         List<String> names = unused;
         unused = new ArrayList<>();
-        loop.detach(janitor.run(() -> {
-            for (String name : names) {
-                disk.delete(name);
-            }
-            disk.syncFolder();
-            return Done.DONE;
-        }));
+        loop.detach(janitor.run(() -> delete(names)));
+    }
+
+    private Done delete(List<String> names) throws IOException {
+        for (String name : names) {
+            disk.delete(name);
+        }
+        disk.syncFolder();
+        return Done.DONE;
     }
 
     private Worker next(List<Worker> lanes) {
