@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -22,18 +22,14 @@ public final class FolderDisk implements Disk {
     /** The JDK copies a heap buffer through a direct one of the same size, and keeps that one for each thread. */
     private static final int TRANSFER_BYTES = 1 << 20;
 
-    /** It is supported, but naming its class draws a compiler warning that cannot be turned off. */
-    private static final OpenOption DIRECT = extendedOption("DIRECT");
-
     private final Path folder;
-    private final boolean allowsDirect;
+    private final boolean alignsDirectIo;
 
     /** Creates the folder, durably, if it is absent. */
     public FolderDisk(Path folder) throws IOException {
         this.folder = folder.toAbsolutePath();
         createDurably(this.folder);
-        // The JDK demands alignment to the file system's block size, which is far larger on ZFS and on network disks.
-        this.allowsDirect = DIRECT_ALIGNMENT % Files.getFileStore(this.folder).getBlockSize() == 0;
+        this.alignsDirectIo = DIRECT_ALIGNMENT % Files.getFileStore(this.folder).getBlockSize() == 0;
     }
 
     @Override
@@ -49,7 +45,7 @@ public final class FolderDisk implements Disk {
     @Override
     public File open(String name) throws IOException {
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), 1);
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), false);
         } catch (IOException error) {
             throw unlessFull(error);
         }
@@ -57,13 +53,12 @@ public final class FolderDisk implements Disk {
 
     @Override
     public File openDirect(String name) throws IOException {
-        if (!allowsDirect) {
+        if (!alignsDirectIo) {
             return open(name);
         }
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), DIRECT_ALIGNMENT);
-        } catch (IOException | UnsupportedOperationException refused) {
-            // Some file systems, such as an older tmpfs, refuse the option. Any other trouble recurs without it.
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, ExtendedOpenOption.DIRECT), true);
+        } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
             return open(name);
         }
     }
@@ -102,16 +97,6 @@ public final class FolderDisk implements Disk {
         return error;
     }
 
-    private static OpenOption extendedOption(String name) {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField(name)
-                    .get(null);
-        } catch (ReflectiveOperationException missing) {
-            throw new LinkageError("this JDK lacks the module jdk.unsupported", missing);
-        }
-    }
-
     private static void createDurably(Path folder) throws IOException {
         Path parent = folder.getParent();
         if (parent != null && !Files.isDirectory(folder)) {
@@ -129,11 +114,11 @@ public final class FolderDisk implements Disk {
 
     private final class OpenFile implements File {
         private final FileChannel channel;
-        private final int alignment;
+        private final boolean direct;
 
-        OpenFile(FileChannel channel, int alignment) {
-            this.alignment = alignment;
+        OpenFile(FileChannel channel, boolean direct) {
             this.channel = channel;
+            this.direct = direct;
         }
 
         @Override
@@ -143,14 +128,16 @@ public final class FolderDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) throws IOException {
-            // A direct read stops between two pages, or at the end of the file.
-            for (long at = offset; into.hasRemaining() && (at - offset) % alignment == 0; ) {
+            for (long at = offset; into.hasRemaining(); ) {
                 int read = channel.read(nextPart(into), at);
                 if (read < 0) {
                     return;
                 }
                 into.position(into.position() + read);
                 at += read;
+                if (direct && read % DIRECT_ALIGNMENT != 0) {
+                    return; // Only the file's end cuts a page short, and a read from there would not be aligned.
+                }
             }
         }
 
@@ -184,7 +171,9 @@ public final class FolderDisk implements Disk {
         }
 
         private static ByteBuffer nextPart(ByteBuffer buffer) {
-            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), TRANSFER_BYTES));
+            return buffer.slice(
+                    buffer.position(),
+                    buffer.isDirect() ? buffer.remaining() : Math.min(buffer.remaining(), TRANSFER_BYTES));
         }
     }
 }

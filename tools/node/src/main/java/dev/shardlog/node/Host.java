@@ -7,19 +7,25 @@ import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One of a node's loops, and what protocol classes on it take from outside. Each part is built on first use. */
 public final class Host {
+    /** An idle object log keeps this many connections open, so that a switch does not wait for them. */
+    private static final int WARM_CONNECTIONS = 12;
+
     private final Node node;
     private final Decorator decorator;
     private final EventLoop eventLoop;
@@ -83,11 +89,22 @@ public final class Host {
         return presence;
     }
 
+    /** Joins on behalf of a role that knows nothing of membership. Any thread may call. */
+    public void joinReporting(Supplier<Condition> condition) {
+        loop.execute(() -> {
+            Presence joined = presence();
+            loop.every(Membership.HEARTBEAT, () -> joined.report(condition.get()));
+        });
+    }
+
     public Bucket bucket() {
         if (bucket == null) {
             NodeConfig config = node.config();
-            bucket = decorator.bucket(
-                    loop, new S3Bucket(loop, config.bucket().with(node.secrets().bucket()), config.cluster()));
+            S3Bucket s3 = new S3Bucket(loop, config.bucket().with(node.secrets().bucket()), config.cluster());
+            if (config.role() == Role.OBJECT_LOG) {
+                s3.keepWarm(WARM_CONNECTIONS);
+            }
+            bucket = decorator.bucket(loop, s3);
         }
         return bucket;
     }

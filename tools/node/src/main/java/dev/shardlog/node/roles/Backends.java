@@ -1,10 +1,12 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.node.Host;
+import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.runtime.Failure;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +32,10 @@ final class Backends implements Function<String, Backend> {
             throw Failure.retryable("this node does not know the backend '" + name + "' yet");
         }
         Registry registry = new BackendRegistry(host.metadata(), name);
-        throw Failure.invalid("no client for " + registry);
+        return switch (spec.servedBy()) {
+            case BROKER -> new BrokerBackend(host.loop(), host.network(), registry);
+            case OBJECT_LOG -> new ObjectBackend(host.loop(), host.network(), registry);
+            default -> throw new IllegalStateException("no backend is served by " + spec.servedBy());
+        };
     }
 }

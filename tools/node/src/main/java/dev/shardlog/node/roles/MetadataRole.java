@@ -1,12 +1,10 @@
 package dev.shardlog.node.roles;
 
-import dev.shardlog.cluster.Membership;
 import dev.shardlog.metadata.MetadataMember;
 import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
-import dev.shardlog.runtime.Presence;
 import java.util.List;
 import java.util.Objects;
 
@@ -16,17 +14,13 @@ final class MetadataRole {
 
     static void start(Node node, Host host) {
         NodeConfig config = node.config();
-        host.build(() -> {
-            MetadataMember member = new MetadataMember(
-                    host.loop(),
-                    host.network(),
-                    node.disk(),
-                    Objects.requireNonNull(config.metadata().get(config.name())),
-                    List.copyOf(config.metadata().values()),
-                    MetadataTuning.DEFAULT);
-            Presence presence = host.presence();
-            host.loop().every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
-            return member;
-        });
+        MetadataMember member = host.build(() -> new MetadataMember(
+                host.loop(),
+                host.network(),
+                node.disk(),
+                Objects.requireNonNull(config.metadata().get(config.name())),
+                List.copyOf(config.metadata().values()),
+                MetadataTuning.DEFAULT));
+        host.joinReporting(member::condition);
     }
 }

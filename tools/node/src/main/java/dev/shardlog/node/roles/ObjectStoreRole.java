@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.Impose;
-import dev.shardlog.cluster.Membership;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
@@ -14,19 +13,18 @@ import dev.shardlog.objectstore.ObjectStore;
 import dev.shardlog.objectstore.StoreTuning;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Presence;
 import java.util.List;
 import java.util.NavigableMap;
 
-/** A process of the bundled object store. It reports to the metadata, and serves without it. */
+/** A process of the bundled store. It joins the cluster only to be seen in its health. */
 final class ObjectStoreRole {
     private ObjectStoreRole() {}
 
-    static void start(Node node, Host host) {
+    static HttpServer start(Node node, Host host) {
         NodeConfig config = node.config();
         BucketConfig.Keys keys = node.secrets().bucket();
         if (keys == null) {
-            throw Failure.invalid("an object store needs the bucket's keys in " + config.secrets());
+            throw Failure.invalid("an object store needs 'bucket' in " + config.secrets());
         }
         NavigableMap<String, Address> stores = requireNonNull(config.objectStores());
         ObjectStore.Config settings = new ObjectStore.Config(
@@ -37,11 +35,9 @@ final class ObjectStoreRole {
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")));
         ObjectStore store = host.build(
                 () -> new ObjectStore(host.loop(), host.network(), node.disk(), settings, StoreTuning.DEFAULT));
-        new HttpServer(host.eventLoop(), config.httpListenAddress(), ObjectStore.HTTP_LIMITS, store.handler());
-        host.build(() -> {
-            Presence presence = host.presence();
-            host.loop().every(Membership.HEARTBEAT, () -> presence.report(store.condition()));
-            return presence;
-        });
+        HttpServer server =
+                new HttpServer(host.eventLoop(), config.httpListenAddress(), ObjectStore.HTTP_LIMITS, store.handler());
+        host.joinReporting(store::condition);
+        return server;
     }
 }

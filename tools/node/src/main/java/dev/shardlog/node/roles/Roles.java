@@ -9,7 +9,6 @@ import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.objectstore.ObjectStore;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 
 /** Which class builds each role. */
@@ -28,12 +27,12 @@ public final class Roles {
     public static void start(Node node, Host main) {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
-            case OBJECT_STORE -> ObjectStoreRole.start(node, main);
             case INDEXER -> IndexerRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
-            default ->
-                throw Failure.invalid(
-                        "this build has no " + node.config().role().label());
+            case BROKER -> BrokerRole.start(node, main);
+            case OBJECT_LOG -> ObjectLogRole.start(node, main);
+            case OBJECT_STORE -> ObjectStoreRole.start(node, main);
+            case INDEXER -> IndexerRole.start(node, main);
         }
     }
 }

@@ -1,0 +1,36 @@
+package dev.shardlog.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aReadStopsAtTheEndOfTheFileWithAndWithoutThePageCache() throws IOException {
+        byte[] contents = new byte[(3 << 20) + 5];
+        new Random(1).nextBytes(contents);
+        Disk disk = new FolderDisk(folder.resolve("new/folder"));
+        disk.replace("b", contents);
+        disk.replace("a", new byte[1]);
+        disk.delete("absent");
+        assertThat(disk.list()).containsExactly("a", "b");
+
+        ByteBuffer heap = ByteBuffer.allocate(4 << 20);
+        ByteBuffer aligned = ByteBuffer.allocateDirect(4 << 20).alignedSlice(Disk.DIRECT_ALIGNMENT);
+        try (Disk.File buffered = disk.open("b");
+                Disk.File direct = disk.openDirect("b")) {
+            buffered.read(0, heap);
+            direct.read(0, aligned);
+        }
+        assertThat(heap.flip()).isEqualTo(aligned.flip()).isEqualTo(ByteBuffer.wrap(contents));
+    }
+}

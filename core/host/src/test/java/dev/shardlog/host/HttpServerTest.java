@@ -1,0 +1,127 @@
+package dev.shardlog.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.host.HttpServer.Call;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Address;
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpServerTest implements HttpServer.Handler {
+    private static final int BODY_LIMIT = 1000;
+    private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+    private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
+    private final EventLoop loop = new EventLoop("test", fatal::add);
+    private final CompletableFuture<Call> heldCall = new CompletableFuture<>();
+    private final CompletableFuture<Reply> heldReply = new CompletableFuture<>();
+    private final HttpServer server =
+            new HttpServer(loop, new Address("127.0.0.1", 0), new HttpServer.Limits(BODY_LIMIT, 1500), this);
+
+    @Override
+    public CompletableFuture<Reply> answer(Call call) {
+        Reply echo = refusal(200, call.uri() + ":" + call.body().length);
+        return switch (call.uri()) {
+            case "/slow" -> loop.sleep(Duration.ofMillis(30)).thenApply(done -> echo);
+            case "/broken" -> throw new IllegalStateException("a bug");
+            case "/held" -> {
+                heldCall.complete(call);
+                yield heldReply;
+            }
+            default -> completedFuture(echo);
+        };
+    }
+
+    @Override
+    public Reply refusal(int status, String reason) {
+        return Reply.of(status, "text/plain", ("<" + reason + ">").getBytes(UTF_8));
+    }
+
+    @Override
+    public Reply screen(HttpRequest head) {
+        return head.uri().equals("/private") ? refusal(401, "no") : null;
+    }
+
+    @AfterEach
+    void theNodeDidNotStop() {
+        loop.close();
+        assertThat(fatal).isEmpty();
+    }
+
+    private static String post(String path, int bytes) {
+        return "POST " + path + " HTTP/1.1\r\nContent-Length: " + bytes + "\r\n\r\n" + "x".repeat(bytes);
+    }
+
+    private static String chunked(int chunks, int bytes) {
+        return "POST /chunked HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                + (Integer.toHexString(bytes) + "\r\n" + "x".repeat(bytes) + "\r\n").repeat(chunks) + "0\r\n\r\n";
+    }
+
+    private Socket send(String requests) throws IOException {
+        Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), server.port());
+        socket.getOutputStream().write(requests.getBytes(UTF_8));
+        return socket;
+    }
+
+    /** The statuses and the bodies that come until the server closes. */
+    private static List<String> answers(Socket socket) throws IOException {
+        try (socket) {
+            return Pattern.compile("(?<=HTTP/1.1 )[0-9]+|<[^>]*>")
+                    .matcher(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .results()
+                    .map(found -> found.group())
+                    .toList();
+        }
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrder() throws IOException {
+        assertThat(answers(send(post("/slow", 3) + post("/private", 9) + chunked(3, 100) + LAST)))
+                .containsExactly("200", "</slow:3>", "401", "<no>", "200", "</chunked:300>", "200", "</last:0>");
+    }
+
+    @Test
+    void aLargeBodyIsRefusedAndTheConnectionGoesOn() throws IOException {
+        String tooLarge = "<the request's body is larger than 1000 bytes>";
+        assertThat(answers(send(post("/a", 3_000_000) + chunked(30, 100) + post("/b", BODY_LIMIT) + LAST)))
+                .containsExactly("413", tooLarge, "413", tooLarge, "200", "</b:1000>", "200", "</last:0>");
+    }
+
+    @Test
+    void heldBodiesAreBounded() throws IOException {
+        Socket holder = send(post("/held", BODY_LIMIT) + LAST);
+        heldCall.join();
+        assertThat(answers(send(post("/a", BODY_LIMIT) + LAST))).startsWith("429");
+        heldReply.complete(refusal(200, "released"));
+        assertThat(answers(holder)).startsWith("200", "<released>");
+        assertThat(answers(send(post("/a", BODY_LIMIT) + LAST))).startsWith("200");
+    }
+
+    @Test
+    void headHasNoBodyAndContinueIsSent() throws IOException {
+        String expecting = "PUT /e HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx";
+        assertThat(answers(send("HEAD /h HTTP/1.1\r\n\r\n" + expecting + LAST)))
+                .containsExactly("200", "100", "200", "</e:1>", "200", "</last:0>");
+    }
+
+    @Test
+    void malformedRequestsAndBrokenHandlersCostOneAnswer() throws IOException {
+        assertThat(answers(send("POST / HTTP/1.1\r\nContent-Length: many\r\n\r\n")))
+                .startsWith("400");
+        assertThat(answers(send(post("/broken", 0) + LAST))).startsWith("500").endsWith("</last:0>");
+    }
+}
