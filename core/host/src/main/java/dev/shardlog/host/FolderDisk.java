@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 public final class FolderDisk implements Disk {
     /** The JDK copies a heap buffer through a direct one of the same size, and keeps that one for each thread. */
     private static final int TRANSFER_BYTES = 1 << 20;
+
+    private static final OpenOption DIRECT = directOption();
 
     private final Path folder;
     private final boolean alignsDirectIo;
@@ -57,7 +59,7 @@ public final class FolderDisk implements Disk {
             return open(name);
         }
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, ExtendedOpenOption.DIRECT), true);
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), true);
         } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
             return open(name);
         }
@@ -95,6 +97,15 @@ public final class FolderDisk implements Disk {
             throw new Failure(Failure.Kind.OVERLOADED, "the disk of " + folder + " is full");
         }
         return error;
+    }
+
+    /** Naming this exported class in source draws a compiler warning that cannot be suppressed. */
+    private static OpenOption directOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+        } catch (ReflectiveOperationException absent) {
+            throw new LinkageError("this JDK lacks the module jdk.unsupported", absent);
+        }
     }
 
     private static void createDurably(Path folder) throws IOException {

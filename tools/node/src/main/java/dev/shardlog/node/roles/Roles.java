@@ -27,7 +27,6 @@ public final class Roles {
     public static void start(Node node, Host main) {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
-            case INDEXER -> IndexerRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
             case BROKER -> BrokerRole.start(node, main);
             case OBJECT_LOG -> ObjectLogRole.start(node, main);
