@@ -22,16 +22,18 @@ public final class FolderDisk implements Disk {
     /** The JDK copies a heap buffer through a direct one of the same size, and keeps that one for each thread. */
     private static final int TRANSFER_BYTES = 1 << 20;
 
-    private static final OpenOption DIRECT = directOption();
+    /** It is supported, but naming its class draws a compiler warning that cannot be turned off. */
+    private static final OpenOption DIRECT = extendedOption("DIRECT");
 
     private final Path folder;
-    private final boolean alignsDirectIo;
+    private final boolean allowsDirect;
 
     /** Creates the folder, durably, if it is absent. */
     public FolderDisk(Path folder) throws IOException {
         this.folder = folder.toAbsolutePath();
         createDurably(this.folder);
-        this.alignsDirectIo = DIRECT_ALIGNMENT % Files.getFileStore(this.folder).getBlockSize() == 0;
+        // The JDK demands alignment to the file system's block size, which is far larger on ZFS and on network disks.
+        this.allowsDirect = DIRECT_ALIGNMENT % Files.getFileStore(this.folder).getBlockSize() == 0;
     }
 
     @Override
@@ -47,7 +49,7 @@ public final class FolderDisk implements Disk {
     @Override
     public File open(String name) throws IOException {
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), false);
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), 1);
         } catch (IOException error) {
             throw unlessFull(error);
         }
@@ -55,12 +57,13 @@ public final class FolderDisk implements Disk {
 
     @Override
     public File openDirect(String name) throws IOException {
-        if (!alignsDirectIo) {
+        if (!allowsDirect) {
             return open(name);
         }
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), true);
-        } catch (IOException | UnsupportedOperationException notOnThisFileSystem) {
+            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), DIRECT_ALIGNMENT);
+        } catch (IOException | UnsupportedOperationException refused) {
+            // Some file systems, such as an older tmpfs, refuse the option. Any other trouble recurs without it.
             return open(name);
         }
     }
@@ -99,12 +102,13 @@ public final class FolderDisk implements Disk {
         return error;
     }
 
-    /** Naming this exported class in source draws a compiler warning that cannot be suppressed. */
-    private static OpenOption directOption() {
+    private static OpenOption extendedOption(String name) {
         try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-        } catch (ReflectiveOperationException absent) {
-            throw new LinkageError("this JDK lacks the module jdk.unsupported", absent);
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField(name)
+                    .get(null);
+        } catch (ReflectiveOperationException missing) {
+            throw new LinkageError("this JDK lacks the module jdk.unsupported", missing);
         }
     }
 
@@ -125,11 +129,11 @@ public final class FolderDisk implements Disk {
 
     private final class OpenFile implements File {
         private final FileChannel channel;
-        private final boolean direct;
+        private final int alignment;
 
-        OpenFile(FileChannel channel, boolean direct) {
+        OpenFile(FileChannel channel, int alignment) {
+            this.alignment = alignment;
             this.channel = channel;
-            this.direct = direct;
         }
 
         @Override
@@ -139,16 +143,14 @@ public final class FolderDisk implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) throws IOException {
-            for (long at = offset; into.hasRemaining(); ) {
+            // A direct read stops between two pages, or at the end of the file.
+            for (long at = offset; into.hasRemaining() && (at - offset) % alignment == 0; ) {
                 int read = channel.read(nextPart(into), at);
                 if (read < 0) {
                     return;
                 }
                 into.position(into.position() + read);
                 at += read;
-                if (direct && read % DIRECT_ALIGNMENT != 0) {
-                    return; // Only the file's end cuts a page short, and a read from there would not be aligned.
-                }
             }
         }
 
@@ -182,9 +184,7 @@ public final class FolderDisk implements Disk {
         }
 
         private static ByteBuffer nextPart(ByteBuffer buffer) {
-            return buffer.slice(
-                    buffer.position(),
-                    buffer.isDirect() ? buffer.remaining() : Math.min(buffer.remaining(), TRANSFER_BYTES));
+            return buffer.slice(buffer.position(), Math.min(buffer.remaining(), TRANSFER_BYTES));
         }
     }
 }

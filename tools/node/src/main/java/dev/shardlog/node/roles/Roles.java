@@ -28,6 +28,7 @@ public final class Roles {
         switch (node.config().role()) {
             case METADATA -> MetadataRole.start(node, main);
             case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
+            case WRITER -> WriterRole.start(node, main);
             case BROKER -> BrokerRole.start(node, main);
             case OBJECT_LOG -> ObjectLogRole.start(node, main);
             case OBJECT_STORE -> ObjectStoreRole.start(node, main);
