@@ -2,6 +2,7 @@ package dev.shardlog.client.api;
 
 import dev.shardlog.runtime.Failure;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -20,6 +21,16 @@ public final class ApiJson {
 
     public static byte[] encode(Object value) {
         return MAPPER.writeValueAsBytes(value);
+    }
+
+    /** What is wrong with some JSON, without the parser's advice to programmers. */
+    public static String describe(JacksonException malformed) {
+        return malformed instanceof UnexpectedEndOfInputException
+                ? "it ends too soon"
+                : malformed
+                        .getOriginalMessage()
+                        .replaceFirst("(?s)( ?\\([^()]*\\[Source|: enable `).*", "")
+                        .replaceFirst(", from `[^`]*`", "");
     }
 
     /** Decodes a server's answer. One that is malformed leaves the outcome unknown. */

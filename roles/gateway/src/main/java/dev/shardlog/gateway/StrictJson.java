@@ -2,6 +2,7 @@ package dev.shardlog.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -13,7 +14,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,15 +39,13 @@ final class StrictJson {
                 throw Failure.invalid("more follows the end of the body's object");
             }
             return value;
-        } catch (UnexpectedEndOfInputException cutOff) {
-            throw Failure.invalid("malformed JSON: the body ends too soon");
         } catch (JacksonException malformed) {
             TokenStreamLocation at = malformed.getLocation();
             throw Failure.invalid("malformed JSON"
                     + (at == null || at.getLineNr() < 1
                             ? ""
                             : " at line " + at.getLineNr() + ", column " + at.getColumnNr())
-                    + ": " + malformed.getOriginalMessage());
+                    + ": " + ApiJson.describe(malformed));
         }
     }
 

@@ -9,8 +9,10 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.dataformat.csv.CsvFactory;
 import tools.jackson.dataformat.csv.CsvMapper;
+import tools.jackson.dataformat.csv.CsvReadFeature;
 import tools.jackson.dataformat.csv.CsvSchema;
 
 /** Splits CSV into rows of cells. */
@@ -41,11 +43,11 @@ final class CsvCells {
 
     private CsvCells() {}
 
-    /** Leaves out blank rows. */
-    static void forEachRow(Reader text, char delimiter, Consumer<Row> action) {
+    /** Leaves out blank rows, and, if the file is {@code padded}, the spaces around cells. */
+    static void forEachRow(Reader text, char delimiter, boolean padded, Consumer<Row> action) {
+        ObjectReader reader = CSV.reader(CsvSchema.emptySchema().withColumnSeparator(delimiter));
         long line = 1;
-        try (JsonParser parser = CSV.reader(CsvSchema.emptySchema().withColumnSeparator(delimiter))
-                .createParser(text)) {
+        try (JsonParser parser = (padded ? reader.with(CsvReadFeature.TRIM_SPACES) : reader).createParser(text)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
                 List<String> cells = new ArrayList<>();
                 long chars = 0;

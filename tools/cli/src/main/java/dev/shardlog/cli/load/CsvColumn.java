@@ -12,7 +12,10 @@ final class CsvColumn {
     /** A leading zero or a long run of digits marks a code, which a number would mangle. */
     private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9][0-9]{0,17})");
 
-    private static final Pattern WITH_POINT = Pattern.compile(WHOLE.pattern() + "\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?");
+    /** Without a point, an exponent needs its sign, or 12E45 would be a number. */
+    private static final Pattern WITH_POINT =
+            Pattern.compile(WHOLE.pattern() + "(\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})");
+
     private static final Pattern WITH_COMMA = Pattern.compile(WHOLE.pattern() + ",[0-9]{1,30}");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
     private static final Pattern AMOUNT = Pattern.compile("[-+(]?\\p{Sc}?\\h?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\))?");
@@ -115,7 +118,7 @@ final class CsvColumn {
             case WHOLE_NUMBER -> out.writeNumber(cell.strip());
             case DECIMAL -> {
                 String number = cell.strip().replace(',', '.');
-                out.writeNumber(number.indexOf('.') < 0 ? number + ".0" : number);
+                out.writeNumber(WHOLE.matcher(number).matches() ? number + ".0" : number);
             }
         }
     }

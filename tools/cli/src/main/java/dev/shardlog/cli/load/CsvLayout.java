@@ -35,7 +35,7 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
         }
         if (rows.isEmpty()) {
             if (!start.replace(delimiter, ' ').isBlank()) {
-                CsvCells.forEachRow(new StringReader(start), delimiter, row -> {});
+                CsvCells.forEachRow(new StringReader(start), delimiter, false, row -> {});
             }
             return new CsvLayout(delimiter, null, 0, true);
         }
@@ -50,6 +50,13 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
             titleRows++;
         }
         return new CsvLayout(delimiter, rows.get(titleRows), titleRows, true);
+    }
+
+    /** Whether a space follows each delimiter, as in a file that was typed. Otherwise spaces belong to the text. */
+    boolean padded() {
+        return header != null
+                && header.cells().size() > 1
+                && header.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
     }
 
     /** A title, or a label and its value, fills far fewer cells than the table has columns. */
@@ -87,7 +94,7 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
     private static List<Row> sample(String start, char delimiter) {
         List<Row> rows = new ArrayList<>();
         try {
-            CsvCells.forEachRow(new StringReader(start), delimiter, rows::add);
+            CsvCells.forEachRow(new StringReader(start), delimiter, false, rows::add);
         } catch (Unreadable cutOff) {
             // The sample may end inside a quote, or the delimiter be wrong. The rows so far are the evidence.
         }

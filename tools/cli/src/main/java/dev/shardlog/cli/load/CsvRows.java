@@ -8,10 +8,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /** Reads CSV in two passes: the first settles each column's type, and the second makes the documents. */
 final class CsvRows {
+    private static final Pattern TOTAL = Pattern.compile("(?i) *(sub|grand )?totals?:? *");
+
     private final DocumentFile file;
     private final CsvLayout layout;
     private final Documents documents;
@@ -75,12 +79,28 @@ final class CsvRows {
     /** Files that were joined end to end repeat their header. */
     private void forEachDataRow(Row header, Consumer<Row> action) throws IOException {
         try (Reader text = file.open()) {
-            CsvCells.forEachRow(text, layout.delimiter(), row -> {
-                if (row.line() > header.line() && !row.cells().equals(header.cells())) {
+            CsvCells.forEachRow(text, layout.delimiter(), layout.padded(), row -> {
+                if (row.line() > header.line() && !repeats(row, header)) {
                     action.accept(row);
                 }
             });
         }
+    }
+
+    private static boolean repeats(Row row, Row header) {
+        return row.cells().size() == header.cells().size()
+                && IntStream.range(0, row.cells().size())
+                        .allMatch(i -> row.cells()
+                                .get(i)
+                                .strip()
+                                .equals(header.cells().get(i).strip()));
+    }
+
+    /** A spreadsheet's sum: a label, some gaps, and otherwise only figures. */
+    private boolean isTotal(Row row) {
+        return TOTAL.matcher(row.cells().getFirst()).matches()
+                && row.filled() < columns.size()
+                && row.cells().stream().skip(1).allMatch(cell -> cell.chars().noneMatch(Character::isLetter));
     }
 
     /** With a cell too many or too few, nobody can tell which value belongs to which column. */
@@ -89,7 +109,7 @@ final class CsvRows {
     }
 
     private void observe(Row row) {
-        int count = fits(row) ? columns.size() : 0;
+        int count = fits(row) && !isTotal(row) ? columns.size() : 0;
         for (int i = 0; i < count; i++) {
             if (!row.cells().get(i).isBlank()) {
                 columns.get(i).observe(row.cells().get(i), row.line());
@@ -101,6 +121,10 @@ final class CsvRows {
         if (!fits(row)) {
             int cells = row.reach() > columns.size() ? row.reach() : row.cells().size();
             documents.reject(row.line(), "the header has " + columns.size() + " cells, but this row has " + cells);
+            return;
+        }
+        if (isTotal(row)) {
+            documents.reject(row.line(), "it looks like a row of totals");
             return;
         }
         try (JsonGenerator out = documents.begin()) {

@@ -65,7 +65,8 @@ public final class DocumentFile {
     private void readInto(Documents documents) throws IOException {
         String start = start().stripLeading();
         if (start.indexOf('\0') >= 0) {
-            throw new Unreadable("it is not text in " + options.encoding() + "; for UTF-16, pass --encoding UTF-16LE");
+            throw new Unreadable("it has NUL characters, so it is not text in " + options.encoding()
+                    + "; for UTF-16, pass --encoding UTF-16LE");
         }
         String lowerName = name.toLowerCase(Locale.ROOT);
         boolean json = lowerName.matches(".*\\.(json|jsonl|ndjson)")

@@ -26,7 +26,7 @@ final class Documents {
     private long rows;
     private @Nullable String id;
     private @Nullable String problem;
-    private boolean idIsReserved;
+    private int idRank;
     private boolean derivedAny;
 
     Documents(String fileName, @Nullable String idField, RowSink sink) {
@@ -46,7 +46,7 @@ final class Documents {
     }
 
     boolean holdsId(String field) {
-        return idField == null ? field.equals(RESERVED_ID) || field.equals("id") : field.equals(idField);
+        return idField == null ? field.equals(RESERVED_ID) || field.equalsIgnoreCase("id") : field.equals(idField);
     }
 
     /** Starts a row. The caller writes one object, and closes the generator before it calls {@link #finish}. */
@@ -54,15 +54,16 @@ final class Documents {
         json.reset();
         id = null;
         problem = null;
-        idIsReserved = false;
+        idRank = 0;
         return JsonRows.JSON.createGenerator(json);
     }
 
     /** Takes the value of a field that {@link #holdsId}. */
     void offerId(String field, String value) {
-        if (!idIsReserved) {
+        int rank = field.equals(RESERVED_ID) ? 3 : field.equals("id") ? 2 : 1;
+        if (rank > idRank) {
             id = value;
-            idIsReserved = field.equals(RESERVED_ID);
+            idRank = rank;
         }
     }
 

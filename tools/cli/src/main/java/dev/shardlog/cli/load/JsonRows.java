@@ -1,10 +1,10 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Limits;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -13,7 +13,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,14 +32,8 @@ final class JsonRows {
 
     /** Whether a file that starts like this is one array, or has objects that run over several lines. */
     static boolean spansLines(String start) {
-        List<String> lines =
-                start.lines().filter(line -> !line.isBlank()).limit(2).toList();
-        if (!start.startsWith("{")) {
-            return start.startsWith("[");
-        }
-        return !isWholeValue(lines.getFirst())
-                && (lines.size() < 2 || !isWholeValue(lines.getLast()))
-                && !lines.getLast().startsWith("{");
+        return start.startsWith("[")
+                || start.lines().filter(line -> line.startsWith("{")).limit(3).noneMatch(JsonRows::isWholeValue);
     }
 
     private static boolean isWholeValue(String line) {
@@ -91,7 +84,7 @@ final class JsonRows {
                 documents.spoil("more follows the end of the object; put each object on a line of its own");
             }
         } catch (StreamReadException | StreamConstraintsException malformed) {
-            documents.reject(number, "malformed JSON: " + describe(malformed));
+            documents.reject(number, "malformed JSON: " + ApiJson.describe(malformed));
             return;
         }
         documents.finish(number);
@@ -112,16 +105,10 @@ final class JsonRows {
                     }
                 }
             } catch (StreamReadException | StreamConstraintsException malformed) {
-                throw new Unreadable(
-                        "malformed JSON on line " + parser.currentLocation().getLineNr() + ": " + describe(malformed));
+                throw new Unreadable("malformed JSON on line "
+                        + parser.currentLocation().getLineNr() + ": " + ApiJson.describe(malformed));
             }
         }
-    }
-
-    private static String describe(JacksonException malformed) {
-        return malformed instanceof UnexpectedEndOfInputException
-                ? "it ends too soon"
-                : malformed.getOriginalMessage().replaceFirst(" ?\\([^()]*\\[Source.*", "");
     }
 
     /** Copies the value that starts at the parser's token, and leaves the parser on its last token. */

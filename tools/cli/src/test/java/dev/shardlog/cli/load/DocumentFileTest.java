@@ -78,6 +78,7 @@ class DocumentFileTest {
                 "\uFEFF" + CSV.replace("\n", "\r\n"),
                 CSV.replace("\n", "\r"),
                 CSV.strip(),
+                "id, title, price\na, 'Kettle, steel', 24.5\nb, Café, 3\n",
                 "\n" + CSV.replace("\n", "\n,,\n\n"),
                 "Spring catalog\nExported,2027-01-05\n\n" + CSV,
                 "Spring catalog,,\n" + CSV.replace("\n", ",\n"),
@@ -159,6 +160,15 @@ class DocumentFileTest {
                 .zipSatisfy(
                         List.of("line 3 has 'XL'", "line 2 has '01234'", "decimals or thousands"),
                         (note, cause) -> assertThat(note).contains(cause));
+    }
+
+    @Test
+    void spreadsheetHabitsAreUnderstood() throws IOException {
+        assertThat(read("f.csv", "ID,name,price\na, x,3E+00\nb,y,2.5E+01\nTotal,,28\n"))
+                .containsExactly(
+                        "a {'ID':'a','name':' x','price':3E+00}",
+                        "b {'ID':'b','name':'y','price':2.5E+01}",
+                        "line 4: it looks like a row of totals");
     }
 
     @Test

@@ -1,0 +1,7 @@
+# Bugs in the gateway and in `load`
+
+| Bug | Found by | Test |
+|---|---|---|
+| A spreadsheet's row of totals was loaded as a product with the id `Total` | Loading 70 re-saved forms of one small CSV file | `DocumentFileTest.spreadsheetHabitsAreUnderstood` |
+| A column headed `ID` was not taken for the id, and a price of `3E+00` turned its column into text | The same | The same |
+| A space after each comma became part of every text value | The same | `DocumentFileTest.csvAsPeopleSaveItLoadsLikeTheCleanFile` |
