@@ -78,6 +78,10 @@ final class OpenSegment implements Loglet.Listener {
         return bytes;
     }
 
+    boolean isFull() {
+        return appender.isFull();
+    }
+
     boolean isBroken() {
         return broken;
     }

@@ -307,6 +307,10 @@ public final class ShardLog {
         return requireNonNull(current).openedNs;
     }
 
+    public boolean isSegmentFull() {
+        return requireNonNull(current).isFull();
+    }
+
     public long segmentBytes() {
         return requireNonNull(current).bytes();
     }

@@ -30,6 +30,11 @@ public interface Loglet {
         /** Takes the block at the next offset. The caller bounds what is unconfirmed. */
         void append(Block block);
 
+        /** Whether the backend would like the segment to end soon. It still takes appends. */
+        default boolean isFull() {
+            return false;
+        }
+
         /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
         void close();
     }

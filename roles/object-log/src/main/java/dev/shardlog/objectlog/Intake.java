@@ -26,7 +26,13 @@ final class Intake implements Uploader.Listener {
 
     private static final int MAX_WAITING_BLOCKS = 1 << 20;
 
+    /** What a run costs in the catalog, with room for second copies and for ended segments that wait to be packed. */
+    private static final int BYTES_PER_RUN = 100;
+
+    private static final int MIN_RUNS_PER_SEGMENT = 256;
+
     private final long incarnation;
+    private final long maxRuns;
     private final Loop loop;
     private final Registry registry;
     private final Uploader uploader;
@@ -38,6 +44,7 @@ final class Intake implements Uploader.Listener {
 
     Intake(ServiceContext context, Catalog catalog, Fetcher fetcher, Fences fences, Runnable onFenced) {
         this.incarnation = catalog.incarnation();
+        this.maxRuns = context.tuning().shareBytes() / BYTES_PER_RUN;
         this.loop = context.loop();
         this.registry = context.registry();
         this.onFenced = onFenced;
@@ -137,6 +144,10 @@ final class Intake implements Uploader.Listener {
         return over;
     }
 
+    private boolean isCrowded(OpenSegment segment) {
+        return segment.runs() > MIN_RUNS_PER_SEGMENT && (long) segment.runs() * segments.size() > maxRuns;
+    }
+
     private void answer() {
         List<Waiting> before = waiting;
         waiting = new ArrayList<>();
@@ -160,6 +171,7 @@ final class Intake implements Uploader.Listener {
         private final BitSet durable = new BitSet();
         private final BitSet sealed = new BitSet();
         private final BitSet missed = new BitSet();
+        private final BitSet crowded = new BitSet();
 
         Waiting(int blocks, Consumer<Progress> earlyParts) {
             this.owners = new OpenSegment[blocks];
@@ -175,6 +187,7 @@ final class Intake implements Uploader.Listener {
                 BitSet outcome = outcome(owners[index], nextOffsets[index]);
                 if (outcome != null) {
                     outcome.set(index);
+                    crowded.set(index, isCrowded(owners[index]));
                     undecided.clear(index);
                     news = true;
                 }
@@ -200,7 +213,8 @@ final class Intake implements Uploader.Listener {
         }
 
         private Progress progress() {
-            return new Progress(durable.toLongArray(), sealed.toLongArray(), missed.toLongArray());
+            return new Progress(
+                    durable.toLongArray(), sealed.toLongArray(), missed.toLongArray(), crowded.toLongArray());
         }
     }
 }

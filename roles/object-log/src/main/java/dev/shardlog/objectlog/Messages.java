@@ -21,8 +21,9 @@ final class Messages {
      * out must be sent again.
      *
      * @param missed not taken, because an earlier block of the segment has not arrived
+     * @param crowded in a segment that is spread over so many objects that it should end
      */
-    record Progress(long[] durable, long[] sealed, long[] missed) {}
+    record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded) {}
 
     /** Seals a segment. A service that is not that incarnation does so by fencing it. */
     record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}

@@ -22,6 +22,7 @@ final class ObjectAppender implements Loglet.Appender {
     private long reported;
     private int pass;
     private boolean over;
+    private boolean full;
 
     ObjectAppender(ServiceLink link, SegmentId segment, Loglet.Listener listener) {
         this.link = link;
@@ -45,6 +46,15 @@ final class ObjectAppender implements Loglet.Appender {
             stop();
             link.offerSeal(segment);
         }
+    }
+
+    @Override
+    public boolean isFull() {
+        return full;
+    }
+
+    void markFull() {
+        full = true;
     }
 
     boolean isWaiting() {

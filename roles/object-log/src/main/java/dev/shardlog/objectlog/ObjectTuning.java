@@ -6,11 +6,12 @@ import java.time.Duration;
 /**
  * Sizes and periods of an object-log service. None of them carries safety.
  *
- * @param putsPerSecond the uploads that all live services together may start
- * @param minFlushGap the least time between one service's uploads, however much of the budget is left
+ * @param putsPerSecond the puts that all live services together may start
+ * @param minFlushGap the least time that a service takes for each put, however much of the budget is left
+ * @param brownout the average time of a put above which objects are no longer put twice
  * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
  * @param carryRatio the bytes that may be carried again for each new byte
- * @param memoryBytes divided among queues, uploads, caches, reads and compaction
+ * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
  * @param objectBytes the size at which a shared object or a pack is full
  * @param directoryObjects how many objects' tables are stored together
  * @param packAfter how long an ended segment may stay in shared objects
@@ -19,6 +20,7 @@ import java.time.Duration;
 public record ObjectTuning(
         int putsPerSecond,
         Duration minFlushGap,
+        Duration brownout,
         Duration carryAfter,
         double carryRatio,
         long memoryBytes,
@@ -29,8 +31,9 @@ public record ObjectTuning(
     public static final ObjectTuning DEFAULT = new ObjectTuning(
             440,
             Duration.ofMillis(17),
-            Duration.ofMillis(60),
-            1.0,
+            Duration.ofMillis(200),
+            Duration.ofMillis(90),
+            0.25,
             512 << 20,
             8 << 20,
             128,
@@ -47,6 +50,7 @@ public record ObjectTuning(
         return new ObjectTuning(
                 putsPerSecond,
                 minFlushGap,
+                brownout,
                 carryAfter,
                 carryRatio,
                 bytes,
@@ -56,9 +60,9 @@ public record ObjectTuning(
                 sweepEvery);
     }
 
-    /** What each of the six users of memory may hold. */
+    /** What each of the seven users of memory may hold. */
     long shareBytes() {
-        return memoryBytes / 6;
+        return memoryBytes / 7;
     }
 
     long flushGapNs(int liveServices) {

@@ -14,6 +14,7 @@ final class OpenSegment {
 
     private long accepted;
     private long confirmed;
+    private int runs;
     private boolean sealed;
 
     OpenSegment(SegmentId id) {
@@ -33,6 +34,10 @@ final class OpenSegment {
         return confirmed;
     }
 
+    int runs() {
+        return runs;
+    }
+
     boolean sealed() {
         return sealed;
     }
@@ -46,6 +51,7 @@ final class OpenSegment {
         if (sealed) {
             return;
         }
+        runs++;
         ahead.put(offset, next);
         for (Long end = ahead.remove(confirmed); end != null; end = ahead.remove(confirmed)) {
             confirmed = end;

@@ -185,6 +185,7 @@ final class ServiceLink {
 
     private void apply(List<Sent> sent, Progress progress) {
         reachability.heard();
+        forEach(sent, progress.crowded(), block -> block.appender().markFull());
         forEach(sent, progress.durable(), block -> block.appender().confirm(block.next()));
         forEach(sent, progress.durable(), block -> block.appender().report());
         forEach(

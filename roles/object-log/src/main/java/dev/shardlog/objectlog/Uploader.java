@@ -1,6 +1,8 @@
 package dev.shardlog.objectlog;
 
 import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,8 +20,7 @@ import org.slf4j.LoggerFactory;
  * Stores one incarnation's batches in shared objects.
  *
  * <p>Uploads overlap and finish in any order. A batch whose upload is slow or has failed rides again in the next
- * object, which costs bytes but no request. Riding is paid for by new bytes, so it cannot deepen a brownout by more
- * than {@link ObjectTuning#carryRatio}.
+ * object, which costs bytes but no request.
  */
 final class Uploader {
     /** Hears the outcome of uploads. */
@@ -31,14 +32,8 @@ final class Uploader {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
-    /** For the comparison of policies: hedge with a request of its own. */
-    static boolean secondCopy;
-
-    static boolean alsoCarry;
-    static int maxCopies = 4;
-
-    private static final int MAX_UPLOADS = 64;
-
+    private static final int MAX_UPLOADS = 128;
+    private static final int MAX_COPIES = 3;
     private static final Duration STALL = Duration.ofSeconds(3);
     private static final long MAX_BACKOFF_NS = 250_000_000;
 
@@ -49,16 +44,18 @@ final class Uploader {
     private final Fetcher fetcher;
     private final Fences fences;
     private final Listener listener;
+    private final Hedging hedging;
     private final Set<Batch> unconfirmed = new LinkedHashSet<>();
     private final List<Table> undescribed = new ArrayList<>();
     private @Nullable Batch filling;
     private long unconfirmedBytes;
-    private long carryCreditBytes;
+
     private long uploadingBytes;
     private int uploads;
     private long nextSequence;
     private long nextFlushNs;
     private boolean flushArmed;
+    private boolean recheckArmed;
     private int failuresInARow;
     private boolean awaitsStore;
     private long awaitsSinceNs;
@@ -73,7 +70,7 @@ final class Uploader {
         this.fences = fences;
         this.listener = listener;
         this.nextFlushNs = loop.nowNs();
-        this.carryCreditBytes = tuning.carryRatio() > 0 ? tuning.objectBytes() : 0;
+        this.hedging = new Hedging(tuning);
     }
 
     boolean isFull() {
@@ -119,25 +116,23 @@ final class Uploader {
     private void flush() {
         flushArmed = false;
         unconfirmed.stream().filter(batch -> !batch.isWanted()).toList().forEach(this::forget);
-        long gapNs = tuning.flushGapNs(context.liveServices());
+        if (unconfirmed.isEmpty()) {
+            return;
+        }
         boolean hasRoom = uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes();
         List<Batch> cargo = hasRoom ? chooseCargo() : List.of();
-        if (!cargo.isEmpty()) {
-            upload(cargo);
-            if (secondCopy) {
-                loop.schedule(alsoCarry ? Duration.ZERO : tuning.carryAfter(), () -> {
-                    List<Batch> late = cargo.stream().filter(Batch::isWanted).toList();
-                    if (!late.isEmpty()) {
-                        upload(late);
-                    }
-                });
-            }
+        int puts = cargo.isEmpty() ? 1 : upload(cargo);
+        long gapNs = tuning.flushGapNs(context.liveServices());
+        long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
+        // A look that finds nothing to send must not make the next lone write wait.
+        nextFlushNs = cargo.isEmpty() ? nextFlushNs : loop.nowNs() + Math.max(gapNs * puts, backoffNs);
+        if (!recheckArmed) {
+            recheckArmed = true;
+            loop.schedule(Duration.ofNanos(gapNs), () -> {
+                recheckArmed = false;
+                armFlush();
+            });
         }
-        if (!cargo.isEmpty() || !unconfirmed.isEmpty()) {
-            long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
-            nextFlushNs = loop.nowNs() + Math.max(gapNs, backoffNs);
-        }
-        armFlush();
     }
 
     /** First what has no copy in flight, then what is overdue, each oldest first. */
@@ -151,25 +146,22 @@ final class Uploader {
             }
         }
         for (Batch batch : unconfirmed) {
-            if (isOverdue(batch)
-                    && bytes + batch.bytes() <= tuning.objectBytes()
-                    && batch.bytes() <= carryCreditBytes) {
+            if (isOverdue(batch) && bytes + batch.bytes() <= tuning.objectBytes() && hedging.spend(batch.bytes())) {
                 cargo.add(batch);
                 bytes += batch.bytes();
-                carryCreditBytes -= batch.bytes();
             }
         }
         return cargo;
     }
 
     private boolean isOverdue(Batch batch) {
-        return (alsoCarry || !secondCopy)
-                && batch.copiesInFlight() > 0
-                && batch.copiesInFlight() < (alsoCarry ? 6 : maxCopies)
+        return batch.copiesInFlight() > 0
+                && batch.copiesInFlight() < MAX_COPIES
                 && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
     }
 
-    private void upload(List<Batch> cargo) {
+    /** Returns how many requests it took. */
+    private int upload(List<Batch> cargo) {
         List<Batch.Part> parts = new ArrayList<>();
         for (Batch batch : cargo) {
             parts.addAll(batch.wanted());
@@ -186,27 +178,23 @@ final class Uploader {
         byte[] object = table.allocateObject();
         ByteBuffer body = ByteBuffer.wrap(object).position(table.bytes());
         parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(body)));
-        put(table, object, cargo);
+        boolean backlog = unconfirmed.stream().anyMatch(batch -> batch.copiesInFlight() == 0);
+        int puts = hedging.putsTwice() && !backlog ? 2 : 1;
+        put(table, object, puts, cargo);
+        return puts;
     }
 
-    private void put(Table table, byte[] object, List<Batch> cargo) {
-        uploads++;
-        uploadingBytes += object.length;
+    private void put(Table table, byte[] object, int puts, List<Batch> cargo) {
         if (!awaitsStore) {
             awaitsStore = true;
             awaitsSinceNs = loop.nowNs();
         }
-        CompletableFuture<Boolean> fenced = context.bucket()
-                .put(Keys.shared(catalog.incarnation(), table.sequence()), object)
+        CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts)
                 .thenCompose(done -> {
                     storeAnswered();
                     fetcher.remember(catalog.add(table), object);
                     describe(table);
                     return fences.check(catalog.incarnation());
-                })
-                .whenComplete((answer, error) -> {
-                    uploads--;
-                    uploadingBytes -= object.length;
                 });
         loop.when(
                 fenced,
@@ -225,6 +213,29 @@ final class Uploader {
                 });
     }
 
+    /** Puts the same key several times at once. The first success counts, and only one object is left stored. */
+    private CompletableFuture<Done> race(String key, byte[] object, int puts) {
+        CompletableFuture<Done> first = new CompletableFuture<>();
+        long startNs = loop.nowNs();
+        uploads++;
+        uploadingBytes += object.length;
+        List<CompletableFuture<Done>> all = new ArrayList<>();
+        for (int put = 0; put < puts; put++) {
+            all.add(context.bucket()
+                    .put(key, object)
+                    .whenComplete((done, error) -> hedging.putTook(loop.nowNs() - startNs)));
+            loop.when(all.getLast(), first::complete, failure -> {});
+        }
+        loop.when(
+                Futures.all(all).whenComplete((done, error) -> {
+                    uploads--;
+                    uploadingBytes -= object.length;
+                }),
+                done -> {},
+                failure -> loop.execute(() -> first.completeExceptionally(failure)));
+        return first;
+    }
+
     private void storeAnswered() {
         awaitsStore = false;
         failuresInARow = 0;
@@ -235,8 +246,7 @@ final class Uploader {
         for (Batch batch : cargo) {
             if (unconfirmed.contains(batch)) {
                 parts.addAll(batch.wanted());
-                carryCreditBytes =
-                        Math.min(tuning.objectBytes(), carryCreditBytes + (long) (batch.bytes() * tuning.carryRatio()));
+                hedging.earn(batch.bytes());
                 forget(batch);
             }
         }

@@ -8,6 +8,7 @@ final class Tunings {
     static final ObjectTuning SMALL = new ObjectTuning(
             440,
             Duration.ofMillis(17),
+            Duration.ofMillis(200),
             Duration.ofMillis(40),
             1.0,
             1 << 20,
@@ -18,24 +19,11 @@ final class Tunings {
 
     private Tunings() {}
 
-    static ObjectTuning hedged(int gapMs, int carryAfterMs, double carryRatio) {
-        ObjectTuning usual = ObjectTuning.DEFAULT;
-        return new ObjectTuning(
-                Integer.MAX_VALUE,
-                Duration.ofMillis(gapMs),
-                Duration.ofMillis(carryAfterMs),
-                carryRatio,
-                usual.memoryBytes(),
-                usual.objectBytes(),
-                usual.directoryObjects(),
-                usual.packAfter(),
-                usual.sweepEvery());
-    }
-
     static ObjectTuning withObjectBytes(ObjectTuning tuning, int bytes) {
         return new ObjectTuning(
                 tuning.putsPerSecond(),
                 tuning.minFlushGap(),
+                tuning.brownout(),
                 tuning.carryAfter(),
                 tuning.carryRatio(),
                 tuning.memoryBytes(),

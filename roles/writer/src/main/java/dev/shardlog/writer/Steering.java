@@ -64,6 +64,7 @@ final class Steering {
                 MAX_SEGMENT_AGE.toMillis());
         return log.tail() > log.segment().start()
                 && (log.segmentBytes() >= tuning.segmentBytes()
+                        || log.isSegmentFull()
                         || loop.hasElapsed(log.segmentOpenedNs(), Duration.ofMillis(ageMillis)));
     }
 
