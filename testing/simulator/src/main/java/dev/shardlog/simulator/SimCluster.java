@@ -74,6 +74,7 @@ public final class SimCluster {
     private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
             440,
             Duration.ofMillis(17),
+            Duration.ofMillis(200),
             Duration.ofMillis(60),
             1.0,
             768 << 10,
