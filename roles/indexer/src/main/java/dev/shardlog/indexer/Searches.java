@@ -94,6 +94,9 @@ final class Searches {
         List<Messages.Hit> hits = new ArrayList<>();
         long bytes = 0;
         for (ScoreDoc hit : top.scoreDocs) {
+            if (!Float.isFinite(hit.score)) {
+                throw Failure.invalid("the boosts are so large that a score overflows");
+            }
             LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(hit.doc, leaves));
             Document document = Schema.read(leaf.reader(), hit.doc - leaf.docBase);
             if (!search.withSource()) {

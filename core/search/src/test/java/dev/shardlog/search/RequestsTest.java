@@ -1,0 +1,84 @@
+package dev.shardlog.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.runtime.Failure;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class RequestsTest {
+    private static final Mapping MAPPING = new Mapping("shop", 1, MappingJson.parse(json("""
+            {"mappings": {"properties": {"n": {"type": "long"}, "d": {"type": "date"}, "t": {"type": "text"},
+              "filler": {"type": "keyword", "index": false}}}}""")));
+
+    private static JsonNode json(String text) {
+        return Json.read(text.getBytes(UTF_8));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"suggest": {}}                                             | [suggest] is not supported in [search]
+            {"query": {"wildcard": {"t": "a*"}}}                        | query [wildcard] is not supported
+            {"query": {"match": {"t": {"query": "a", "lenient": true}}}} | [lenient] is not supported in [match]
+            {"query": {"match": {"t": "a", "n": 1}}}                    | exactly one member
+            {"query": {"match": {"t": null}}}                           | [query] must be a string
+            {"query": {"term": {"filler": "a"}}}                        | [filler] since it is not indexed
+            {"query": {"term": {"n": "many"}}}                          | [n] needs a number
+            {"query": {"term": {"n": 1e999999999}}}                     | at most 1000 digits
+            {"query": {"range": {"d": {"gt": "now-1d"}}}}               | date math is not supported
+            {"query": {"range": {"n": {"gt": 1, "gte": 1}}}}            | not both
+            {"query": {"match_all": {"boost": -1}}}                     | [boost]
+            {"from": 9999, "size": 2}                                   | the limit is 10000
+            {"size": -1}                                                | [size] must be a whole number
+            {"size": 1, "size": 2}                                      | malformed JSON
+            {"size": 1} x                                               | malformed JSON
+            []                                                          | must be an object
+            """)
+    void aBadSearchIsRefusedByName(String request, String cause) {
+        assertThatThrownBy(() -> SearchRequest.parseSearch(MAPPING, json(request)))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"settings": {"refresh_interval": "1s"}}                                | [refresh_interval]
+            {"mappings": {"dynamic": "strict"}}                                     | [dynamic]
+            {"mappings": {"properties": {"a": {"type": "geo_point"}}}}              | [geo_point]
+            {"mappings": {"properties": {"a": {"type": "text", "norms": false}}}}   | [norms]
+            {"mappings": {"properties": {"a": {"type": "long"}, "a.b": {}}}}        | [a] is defined in two ways
+            {"mappings": {"properties": {"_id": {"type": "keyword"}}}}              | metadata field
+            """)
+    void aBadMappingIsRefusedByName(String request, String cause) {
+        assertThatThrownBy(() -> MappingJson.parse(json(request)))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n | {"gt": 1.5, "lt": 4}                          | 2             | 3
+            n | {"gte": -1.5, "lte": "4.5"}                   | -1            | 4
+            n | {"gte": 0, "lt": 1e30}                        | 0             | 9223372036854775807
+            d | {"gte": "1970-01-02", "lte": "1970-01-02"}    | 86400000      | 172799999
+            d | {"gt": "1970-01-01T01:00+01:00", "lt": 99000} | 60000         | 98999
+            """)
+    void rangesRoundInward(String path, String range, long from, long to) {
+        assertThat(QueryParser.parse(MAPPING, json("{\"query\":{\"range\":{\"" + path + "\":" + range + "}}}")))
+                .isEqualTo(new Query.NumberRange(path, from, to, true));
+    }
+
+    @Test
+    void doublesKeepTheirOrder() {
+        assertThat(Stream.of("-1e300", "-2.5", "-1e-300", "0", "1e-300", "2.5", "1e300")
+                        .map(text -> Values.number("p", FieldType.DOUBLE, text))
+                        .toList())
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+}

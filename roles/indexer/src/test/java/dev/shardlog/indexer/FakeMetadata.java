@@ -1,0 +1,63 @@
+package dev.shardlog.indexer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One node's view of a metadata store that is just the real state machine, a few milliseconds away. */
+final class FakeMetadata implements Metadata {
+    private static final Duration FEED_PERIOD = Duration.ofMillis(50);
+
+    private final Rig rig;
+    private final SimNode node;
+    private ClusterState seen = ClusterState.UNCREATED;
+
+    FakeMetadata(Rig rig, SimNode node) {
+        this.rig = rig;
+        this.node = node;
+        node.every(FEED_PERIOD, () -> seen = reachable() ? rig.state : seen);
+    }
+
+    @Override
+    public ClusterState state() {
+        return seen;
+    }
+
+    @Override
+    public void onChange(Runnable listener) {
+        throw new UnsupportedOperationException("indexers and their clients poll");
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command) {
+        return sync().thenApply(before -> seen = rig.commit(command));
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return node.sleep(Duration.ofMillis(1 + node.random().nextInt(8))).thenApply(woken -> {
+            if (!reachable()) {
+                throw Failure.unknown("no leader answers");
+            }
+            return seen = rig.state;
+        });
+    }
+
+    @Override
+    public boolean reachable() {
+        return !rig.cutFromMetadata.contains(node.name());
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Condition>> conditions() {
+        return completedFuture(rig.conditions);
+    }
+}

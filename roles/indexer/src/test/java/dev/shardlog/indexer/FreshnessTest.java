@@ -1,0 +1,122 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.Reply;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class FreshnessTest {
+    private static final String ALL = "{\"match_all\":{}}";
+
+    private final Rig rig = new Rig(1, 4, 2).startAll();
+
+    @BeforeEach
+    void writeOneDocument() {
+        rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
+        rig.refresh("shop");
+        rig.world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    @Tag("trap-48")
+    void aReplicaThatSleptThroughARefreshDoesNotAnswerFromBeforeIt() {
+        rig.nodes.get("indexer-2").pause();
+        rig.cutFromLog.add("indexer-2");
+        rig.cutFromMetadata.add("indexer-2");
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        Wires.Rule unheard = rig.world.wires().drop(message -> message.to().equals("indexer-2"));
+        rig.refresh("shop");
+        unheard.lift();
+        rig.nodes.get("indexer-1").kill();
+        rig.nodes.get("indexer-2").resume();
+
+        Wires.Rule asked = rig.world.wires().hold(message -> message.to().equals("indexer-2"));
+        CompletableFuture<Reply> count = rig.client.count("shop", new byte[0]);
+        rig.world.runUntil(Duration.ofSeconds(1), "the sleeper to be asked", () -> asked.hits() > 0);
+        asked.lift();
+        rig.world.runFor(Duration.ofSeconds(5));
+        assertThat(count).isNotDone();
+        rig.cutFromLog.clear();
+        assertThat(rig.await(count).get("count").intValue()).isEqualTo(2);
+    }
+
+    @Test
+    @Tag("trap-40")
+    void aGetPassesOverAReplicaThatIsCutOffOrPaused() {
+        for (boolean paused : List.of(false, true)) {
+            rig.cutFromLog.add("indexer-1");
+            if (paused) {
+                rig.nodes.get("indexer-1").pause();
+            }
+            for (int i = 0; i < 20; i++) {
+                rig.append(Write.add("shop", "a", "{\"n\":1}"));
+                long startNs = rig.world.nowNs();
+                rig.model.assertHolds("a", rig.get("shop", "a"));
+                assertThat(Duration.ofNanos(rig.world.nowNs() - startNs)).isLessThan(Duration.ofMillis(200));
+                rig.world.runFor(Duration.ofMillis(300));
+            }
+        }
+    }
+
+    @Test
+    void searchesPreferTheReplicaThatIsUpToDateButTakeTheOtherIfTheyMust() {
+        rig.cutFromLog.add("indexer-1");
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        rig.world.runFor(Duration.ofSeconds(5));
+        assertThat(rig.conditions.get("indexer-1").waitingFor()).contains("catching up");
+        assertThat(rig.conditions.get("indexer-1").figures().get("lag_millis")).isGreaterThan(3000);
+        for (int i = 0; i < 10; i++) {
+            assertThat(rig.count("shop", ALL)).isEqualTo(2);
+            rig.world.runFor(Duration.ofSeconds(1));
+        }
+        rig.nodes.get("indexer-2").kill();
+        assertThat(rig.count("shop", ALL)).isOne();
+    }
+
+    @Test
+    void aRestartedIndexerAnswersNothingBeforeItHasCaughtUp() {
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        rig.world.runFor(Duration.ofSeconds(2));
+        rig.awaitCleanup();
+        rig.append(Write.upsert("shop", "c", "{\"n\":3}"));
+        rig.nodes.get("indexer-2").kill();
+        rig.cutFromLog.add("indexer-1");
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        assertThatThrownBy(() -> rig.count("shop", ALL))
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.isPassing()).isTrue());
+        rig.cutFromLog.clear();
+        assertThat(rig.count("shop", ALL)).isEqualTo(3);
+    }
+
+    @Test
+    void searchesGoOnUnconfirmedWithoutTheMetadata() {
+        assertThat(rig.search("shop", "").has("unconfirmed")).isFalse();
+        rig.cutFromMetadata.addAll(List.of("gateway", "indexer-1", "indexer-2"));
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        rig.world.runFor(Duration.ofSeconds(1));
+        JsonNode reply = rig.search("shop", "");
+        assertThat(reply.get("unconfirmed").booleanValue()).isTrue();
+        assertThat(reply.at("/hits/total/value").intValue()).isEqualTo(2);
+        assertThatThrownBy(() -> rig.refresh("shop")).isInstanceOf(Failure.class);
+    }
+
+    @Test
+    void aSearchThatCannotCoverEveryShardFails() {
+        Rig wide = new Rig(1, 4, 4).startAll();
+        wide.create("shop", "{}");
+        wide.nodes.get("indexer-3").kill();
+        wide.nodes.get("indexer-4").kill();
+        assertThatThrownBy(() -> wide.count("shop", ALL)).hasMessageContaining("indexer-3");
+    }
+}

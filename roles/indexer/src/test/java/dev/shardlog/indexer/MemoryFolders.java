@@ -1,0 +1,67 @@
+package dev.shardlog.indexer;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.apache.lucene.index.MergeScheduler;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.NoLockFactory;
+
+/** An indexer's disk, in memory. Merges run in line, so nothing outlives a simulated kill. */
+final class MemoryFolders implements IndexFolders {
+    final Map<Integer, Directory> folders = new TreeMap<>();
+
+    @Override
+    public Directory open(int partition) {
+        return folders.computeIfAbsent(partition, id -> new ByteBuffersDirectory(NoLockFactory.INSTANCE));
+    }
+
+    @Override
+    public MergeScheduler newMergeScheduler() {
+        return new SerialMergeScheduler();
+    }
+
+    /** A copy in which each file is lost, cut short or has a flipped bit with the given chance. */
+    MemoryFolders copy(RandomGenerator random, double damage) {
+        MemoryFolders copy = new MemoryFolders();
+        folders.forEach((id, folder) -> {
+            try {
+                for (String name : folder.listAll()) {
+                    byte[] bytes = read(folder, name);
+                    int harm = bytes.length > 0 && random.nextDouble() < damage ? random.nextInt(3) : -1;
+                    if (harm == 1) {
+                        bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length));
+                    } else if (harm == 2) {
+                        bytes[random.nextInt(bytes.length)] ^= 4;
+                    }
+                    if (harm != 0) {
+                        try (IndexOutput out = copy.open(id).createOutput(name, IOContext.DEFAULT)) {
+                            out.writeBytes(bytes, bytes.length);
+                        }
+                    }
+                }
+            } catch (IOException impossible) {
+                throw new UncheckedIOException(impossible);
+            }
+        });
+        return copy;
+    }
+
+    private static byte[] read(Directory folder, String name) throws IOException {
+        byte[] bytes = new byte[(int) folder.fileLength(name)];
+        if (bytes.length > 0) {
+            try (IndexInput in = folder.openInput(name, IOContext.DEFAULT)) {
+                in.readBytes(bytes, 0, bytes.length);
+            }
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,233 @@
+package dev.shardlog.indexer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.search.Reply;
+import dev.shardlog.search.SearchClient;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Real indexers and a real search client in a simulated world, over a log in lists that cleanup trims eagerly. */
+final class Rig {
+    static final JsonMapper JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .build();
+
+    final World world;
+    final SimBucket bucket;
+    final List<List<LogRecord>> log = new ArrayList<>();
+    final Set<String> cutFromMetadata = new HashSet<>();
+    final Set<String> cutFromLog = new HashSet<>();
+    final Map<String, Condition> conditions = new TreeMap<>();
+    final Map<String, SimNode> nodes = new TreeMap<>();
+    final Map<String, MemoryFolders> disks = new TreeMap<>();
+    final Model model = new Model();
+    final SearchClient client;
+    ClusterState state;
+    IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 2, 4096);
+    int conflicts;
+    int goneReads;
+
+    Rig(long seed, int shards, int indexers) {
+        world = new World(seed);
+        bucket = new SimBucket(world);
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        IntStream.rangeClosed(1, indexers).forEach(n -> expected.put("indexer-" + n, Role.INDEXER));
+        state = ClusterState.UNCREATED.apply(
+                new Command.Create(new Settings("test", shards, 2, 1000, expected), List.of(), "brokers"));
+        IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
+        SimNode gateway = world.start("gateway");
+        client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
+    }
+
+    Rig startAll() {
+        state.settings().expected(Role.INDEXER).forEach(name -> restart(name, new MemoryFolders()));
+        awaitReady();
+        return this;
+    }
+
+    /** Kills the indexer if it runs, and starts it on this disk. */
+    void restart(String name, MemoryFolders disk) {
+        if (nodes.containsKey(name)) {
+            nodes.get(name).kill();
+        }
+        SimNode node = world.start(name);
+        nodes.put(name, node);
+        disks.put(name, disk);
+        conditions.put(name, Condition.STARTING);
+        Member before = state.members().get(name);
+        long replaces = before == null ? 0 : before.incarnation();
+        commit(new Command.Join(
+                new Member(name, Role.INDEXER, "", "", node.address(), "", replaces + 1, Liveness.UP), replaces));
+        Presence presence = new Presence() {
+            @Override
+            public String name() {
+                return name;
+            }
+
+            @Override
+            public long incarnation() {
+                return replaces + 1;
+            }
+
+            @Override
+            public void renew() {
+                throw new UnsupportedOperationException("an indexer never renews");
+            }
+
+            @Override
+            public void report(Condition condition) {
+                conditions.put(name, condition);
+            }
+        };
+        var unused = new Indexer(
+                node,
+                node.network(),
+                new FakeMetadata(this, node),
+                presence,
+                logOf(node),
+                bucket.view(node),
+                disk,
+                tuning);
+    }
+
+    ClusterState commit(Command command) {
+        try {
+            return state = state.apply(command);
+        } catch (Failure refused) {
+            conflicts++;
+            throw refused;
+        }
+    }
+
+    void awaitReady() {
+        world.runUntil(
+                Duration.ofMinutes(2),
+                "ready indexers: " + conditions,
+                () -> conditions.values().stream().allMatch(Condition::ready));
+    }
+
+    void awaitCleanup() {
+        world.runUntil(
+                Duration.ofMinutes(3),
+                "cleanup to pass every write",
+                () -> IntStream.range(0, log.size())
+                        .allMatch(shard -> state.needed(shard) == log.get(shard).size()));
+    }
+
+    void append(Write write) {
+        List<LogRecord> records = log.get(write.shard(log.size()));
+        model.apply(write, records.size());
+        records.add(new LogRecord(records.size(), 0, write));
+    }
+
+    JsonNode await(CompletableFuture<Reply> reply) {
+        return JSON.readTree(world.await(reply).json());
+    }
+
+    JsonNode get(String index, String id) {
+        return await(client.get(index, id));
+    }
+
+    JsonNode search(String index, String request) {
+        return await(client.search(index, request.getBytes(UTF_8)));
+    }
+
+    long count(String index, String query) {
+        return await(client.count(index, ("{\"query\":" + query + "}").getBytes(UTF_8)))
+                .get("count")
+                .longValue();
+    }
+
+    void refresh(String index) {
+        await(client.refresh(index));
+    }
+
+    void create(String index, String properties) {
+        await(client.createIndex(index, ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8)));
+    }
+
+    /** Checks gets and a search against the model, and the replicas against each other. */
+    void assertAgreesWithModel(String index) {
+        for (String id : model.everWritten) {
+            model.assertHolds(id, get(index, id));
+        }
+        refresh(index);
+        Map<String, JsonNode> found = new TreeMap<>();
+        search(index, "{\"size\":10000}")
+                .at("/hits/hits")
+                .forEach(hit -> assertThat(found.put(hit.get("_id").asString(), hit.get("_source")))
+                        .isNull());
+        assertThat(found.keySet()).isEqualTo(model.documents.keySet());
+        found.forEach(model::assertSource);
+        long documents = 0;
+        for (int shard = 0; shard < log.size(); shard++) {
+            JsonNode digest = await(client.digest(shard));
+            assertThat(digest.get("agree").booleanValue()).as("%s", digest).isTrue();
+            documents += digest.at("/replicas/0/documents").longValue();
+        }
+        assertThat(documents).isEqualTo(found.size());
+    }
+
+    private LogSource logOf(SimNode node) {
+        return new LogSource() {
+            @Override
+            public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
+                return reach().thenApply(woken -> {
+                    if (from < state.needed(shard)) {
+                        goneReads++;
+                        throw new Failure(Failure.Kind.GONE, "cleaned up");
+                    }
+                    int next = (int) Math.min(
+                            log.get(shard).size(), from + 1 + node.random().nextInt(40));
+                    List<LogRecord> records = List.copyOf(log.get(shard).subList((int) from, next));
+                    return new Slice(next, () -> records);
+                });
+            }
+
+            @Override
+            public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+                Map<Integer, Long> tails = new TreeMap<>();
+                shards.forEach(shard -> tails.put(shard, (long) log.get(shard).size()));
+                return reach().thenApply(woken -> tails);
+            }
+
+            private CompletableFuture<Done> reach() {
+                return node.sleep(Duration.ofMillis(5 + node.random().nextInt(40)))
+                        .thenApply(woken -> {
+                            if (cutFromLog.contains(node.name())) {
+                                throw Failure.unknown("no writer answers");
+                            }
+                            return woken;
+                        });
+            }
+        };
+    }
+}

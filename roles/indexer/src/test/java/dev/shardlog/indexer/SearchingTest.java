@@ -1,0 +1,151 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class SearchingTest {
+    private record Case(String json, Predicate<JsonNode> matches) {}
+
+    @Test
+    void randomQueriesMatchWhatBruteForceMatches() {
+        Rig rig = new Rig(1, 6, 3).startAll();
+        rig.create("shop", Model.PROPERTIES);
+        RandomGenerator random = rig.world.random();
+        for (int i = 0; i < 3000; i++) {
+            rig.append(Model.randomWrite("shop", random, 300));
+        }
+        rig.refresh("shop");
+        int selective = 0;
+        for (int i = 0; i < 300; i++) {
+            Case query = randomQuery(random, 2);
+            List<String> expected = rig.model.documents.keySet().stream()
+                    .filter(id ->
+                            query.matches().test(rig.model.documents.get(id).source()))
+                    .toList();
+            JsonNode hits = rig.search("shop", "{\"size\":500,\"query\":" + query.json() + "}")
+                    .get("hits");
+            assertThat(hits.findValuesAsString("_id")).as(query.json()).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(hits.findValues("_score").stream()
+                            .map(score -> -score.doubleValue())
+                            .toList())
+                    .isSorted();
+            assertThat(hits.at("/total/value").intValue()).isEqualTo(expected.size());
+            assertThat(rig.count("shop", query.json())).isEqualTo(expected.size());
+            selective += expected.isEmpty() || expected.size() == rig.model.documents.size() ? 0 : 1;
+        }
+        assertThat(selective).isGreaterThan(150);
+    }
+
+    private static Case randomQuery(RandomGenerator random, int depth) {
+        String word = Model.WORDS.get(random.nextInt(Model.WORDS.size()));
+        String other = Model.WORDS.get(random.nextInt(Model.WORDS.size()));
+        BigDecimal bound = BigDecimal.valueOf(random.nextInt(-8, 60) * 25L, 2);
+        boolean flip = random.nextBoolean();
+        return switch (random.nextInt(depth == 0 ? 5 : 8)) {
+            case 0 ->
+                new Case(
+                        "{\"match\":{\"title\":{\"query\":\"%s-%s\",\"operator\":\"%s\"}}}"
+                                .formatted(word, other, flip ? "AND" : "or"),
+                        doc -> flip ? says(doc, word) && says(doc, other) : says(doc, word) || says(doc, other));
+            case 1 ->
+                new Case(
+                        "{\"term\":{\"tags\":\"" + word + "\"}}",
+                        doc -> doc.path("tags").toString().contains(word));
+            case 2 -> compare(flip ? "stock" : "price", random, bound);
+            case 3 -> compare("size.w", random, bound);
+            case 4 ->
+                new Case(
+                        "{\"term\":{\"stock\":" + bound + "}}",
+                        doc -> doc.hasNonNull("stock")
+                                && doc.get("stock").decimalValue().compareTo(bound) == 0);
+            default -> randomBool(random, depth);
+        };
+    }
+
+    private static Case compare(String path, RandomGenerator random, BigDecimal bound) {
+        String operator = List.of("gt", "gte", "lt", "lte").get(random.nextInt(4));
+        return new Case("{\"range\":{\"%s\":{\"%s\":%s}}}".formatted(path, operator, bound), doc -> {
+            JsonNode value = doc.at("/" + path.replace('.', '/'));
+            int order = value.isNumber() ? value.decimalValue().compareTo(bound) : 0;
+            return value.isNumber() && (order == 0 ? operator.endsWith("e") : order > 0 == operator.startsWith("g"));
+        });
+    }
+
+    private static Case randomBool(RandomGenerator random, int depth) {
+        Map<String, List<Case>> clauses = new TreeMap<>();
+        for (String occur : List.of("must", "filter", "should", "must_not")) {
+            clauses.put(
+                    occur,
+                    Stream.generate(() -> randomQuery(random, depth - 1))
+                            .limit(random.nextInt(occur.equals("should") ? 3 : 2))
+                            .toList());
+        }
+        String json = clauses.entrySet().stream()
+                .map(entry -> "\"" + entry.getKey() + "\":"
+                        + entry.getValue().stream().map(Case::json).toList())
+                .collect(Collectors.joining(",", "{\"bool\":{", "}}"));
+        List<Case> required = Stream.concat(clauses.get("must").stream(), clauses.get("filter").stream())
+                .toList();
+        return new Case(json, doc -> {
+            Predicate<Case> matches = clause -> clause.matches().test(doc);
+            return required.stream().allMatch(matches)
+                    && clauses.get("must_not").stream().noneMatch(matches)
+                    && (!required.isEmpty()
+                            || clauses.get("should").isEmpty()
+                            || clauses.get("should").stream().anyMatch(matches));
+        });
+    }
+
+    private static boolean says(JsonNode doc, String word) {
+        return doc.path("title").toString().toLowerCase(Locale.ROOT).contains(word);
+    }
+
+    @Test
+    void pagesAndTotalsSpanReplicaSets() {
+        Rig rig = new Rig(1, 8, 4).startAll();
+        IntStream.range(0, 30).forEach(n -> rig.append(Write.upsert("shop", "" + n, "{\"n\":" + n + "}")));
+        rig.refresh("shop");
+        String byN = IntStream.range(0, 30)
+                .mapToObj(n -> "{\"term\":{\"n\":{\"value\":%d,\"boost\":%d}}}".formatted(n, n + 1))
+                .collect(Collectors.joining(",", "\"query\":{\"bool\":{\"should\":[", "]}}"));
+        JsonNode hits = rig.search(
+                        "shop", "{\"from\":2,\"size\":3,\"track_total_hits\":20,\"_source\":false," + byN + "}")
+                .get("hits");
+        assertThat(hits.findValuesAsString("_id")).containsExactly("27", "26", "25");
+        assertThat(hits.get("total").toString()).isEqualTo("{\"value\":20,\"relation\":\"gte\"}");
+        assertThat(hits.get("max_score").doubleValue()).isEqualTo(30);
+        assertThat(hits.findValues("_source")).isEmpty();
+    }
+
+    @Test
+    void aQueryThatLuceneRefusesIsInvalidAndStopsNothing() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.append(Write.upsert("shop", "a", "{\"t\":\"w1\"}"));
+        rig.refresh("shop");
+        String words = IntStream.range(0, 2000).mapToObj(n -> "w" + n).collect(Collectors.joining(" "));
+        for (String query : List.of(
+                "{\"match\":{\"t\":\"" + words + "\"}}",
+                "{\"range\":{\"t\":{\"gte\":\"" + "x".repeat(100_000) + "\"}}}",
+                "{\"bool\":{\"boost\":1e38,\"must\":{\"match_all\":{\"boost\":1e38}}}}")) {
+            assertThatThrownBy(() -> rig.search("shop", "{\"query\":" + query + "}"))
+                    .isInstanceOfSatisfying(
+                            Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.INVALID));
+        }
+        assertThat(rig.count("shop", "{\"match\":{\"t\":\"W1\"}}")).isOne();
+    }
+}

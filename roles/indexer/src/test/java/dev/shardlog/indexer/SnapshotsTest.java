@@ -1,0 +1,187 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.search.Partition;
+import dev.shardlog.testkit.SimBucket;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SnapshotsTest {
+    private static final List<String> BOTH = List.of("indexer-1", "indexer-2");
+
+    private static Rig started(long seed, int shards) {
+        Rig rig = new Rig(seed, shards, 2).startAll();
+        rig.create("shop", Model.PROPERTIES);
+        return rig;
+    }
+
+    private static void write(Rig rig, int writes) {
+        for (int i = 0; i < writes; i++) {
+            rig.append(Model.randomWrite("shop", rig.world.random(), 80));
+        }
+    }
+
+    @Test
+    @Tag("trap-34")
+    void everyReplicaLosesItsDiskAfterCleanupAndNothingIsLost() {
+        Rig rig = started(1, 3);
+        write(rig, 500);
+        rig.awaitCleanup();
+        write(rig, 100);
+        BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
+        rig.assertAgreesWithModel("shop");
+        assertThat(rig.goneReads).isZero();
+    }
+
+    @Test
+    @Tag("trap-34")
+    void aDeadStoreHoldsBackCleanupButNotIndexing() {
+        Rig rig = started(1, 1);
+        SimBucket.Rule outage = rig.bucket.hold(call -> call.key().endsWith("manifest"));
+        write(rig, 200);
+        rig.world.runFor(Duration.ofSeconds(90));
+        write(rig, 200);
+        rig.assertAgreesWithModel("shop");
+        assertThat(outage.hits()).isPositive();
+        assertThat(rig.state.needed(0)).isZero();
+        outage.lift();
+        rig.awaitCleanup();
+        assertOnlyLiveObjectsRemain(rig);
+    }
+
+    @Test
+    void anOldDiskMeetsCleanupAndRebuilds() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        MemoryFolders old = rig.disks.get("indexer-1").copy(rig.world.random(), 0);
+        write(rig, 200);
+        rig.awaitCleanup();
+        rig.restart("indexer-1", old);
+        rig.assertAgreesWithModel("shop");
+        assertThat(rig.goneReads).isPositive();
+    }
+
+    @Test
+    void onlyWhatChangedIsUploadedAndOnlyWhatIsMissingIsDownloaded() throws IOException {
+        Rig rig = started(1, 1);
+        String filler = "{\"title\":\"" + "filler ".repeat(300) + "\"}";
+        IntStream.range(0, 200).forEach(n -> rig.append(Write.upsert("shop", "big-" + n, filler)));
+        rig.awaitCleanup();
+        long whole = rig.bucket.putBytes();
+        rig.append(Write.upsert("shop", "one", "{}"));
+        rig.awaitCleanup();
+        assertThat(rig.bucket.putBytes() - whole).isLessThan(whole / 10);
+
+        long gets = rig.bucket.count(SimBucket.Verb.GET);
+        rig.restart("indexer-2", rig.disks.get("indexer-2"));
+        rig.awaitReady();
+        assertThat(rig.bucket.count(SimBucket.Verb.GET)).isEqualTo(gets);
+
+        Directory folder = rig.disks.get("indexer-1").open(0);
+        folder.deleteFile(SegmentInfos.getLastCommitSegmentsFileName(folder));
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+        assertThat(rig.bucket.count(SimBucket.Verb.GET) - gets).isBetween(2L, 5L);
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    void aDamagedSnapshotIsNeverOpened() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        byte[] pack = rig.bucket.objects().firstEntry().getValue();
+        pack[100] ^= 1;
+        rig.restart("indexer-2", new MemoryFolders());
+        rig.world.runUntil(
+                Duration.ofSeconds(10),
+                "the damage to be named",
+                () -> rig.conditions.get("indexer-2").waitingFor().contains("fails its checksum"));
+        pack[100] ^= 1;
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    @Tag("trap-26")
+    void anUploadThatWasOvertakenIsNeverPublishedAndIsSweptUp() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        SimBucket.Rule slow = rig.bucket.holdReplies(
+                call -> call.verb() == SimBucket.Verb.PUT && call.key().endsWith("manifest"));
+        write(rig, 200);
+        rig.world.runUntil(Duration.ofSeconds(30), "an upload to reach its last step", () -> slow.hits() > 0);
+        rig.nodes.get("indexer-1").pause();
+        slow.lift();
+        write(rig, 50);
+        Partition partition = Partition.all(rig.state).getFirst();
+        rig.world.runUntil(
+                Duration.ofMinutes(2),
+                "the other replica to step in",
+                () -> Snapshot.of(rig.state, partition).uploader().equals("indexer-2"));
+        assertOnlyLiveObjectsRemain(rig);
+        int conflicts = rig.conflicts;
+        rig.nodes.get("indexer-1").resume();
+        rig.awaitCleanup();
+        assertThat(rig.conflicts).isGreaterThan(conflicts);
+        BOTH.forEach(name -> rig.restart(name, new MemoryFolders()));
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void crashesOnAnyDiskWithAFlakyStoreLoseNothing(long seed) {
+        Rig rig = started(seed, 2);
+        RandomGenerator random = rig.world.random();
+        rig.bucket.setSpeed(SimBucket.Speed.S3);
+        rig.bucket.setErrors(0.02);
+        rig.bucket.setChaos(0.02);
+        MemoryFolders old = new MemoryFolders();
+        for (int round = 0; round < 25; round++) {
+            write(rig, 40);
+            rig.world.runFor(Duration.ofMillis(random.nextInt(12_000)));
+            String name = BOTH.get(random.nextInt(2));
+            MemoryFolders disk = rig.disks.get(name);
+            switch (random.nextInt(5)) {
+                case 0 -> rig.restart(name, new MemoryFolders());
+                case 1 -> rig.restart(name, disk.copy(random, 0.1));
+                case 2 -> rig.restart(name, disk);
+                case 3 -> rig.restart(name, old.copy(random, 0));
+                default -> old = disk.copy(random, 0);
+            }
+        }
+        assertThat(rig.state.needed(0)).isPositive();
+        rig.bucket.setErrors(0);
+        rig.bucket.setChaos(0);
+        rig.world.runFor(Duration.ofSeconds(30));
+        write(rig, 40);
+        rig.awaitCleanup();
+        rig.assertAgreesWithModel("shop");
+        assertOnlyLiveObjectsRemain(rig);
+    }
+
+    private static void assertOnlyLiveObjectsRemain(Rig rig) {
+        rig.world.runFor(Duration.ofSeconds(15));
+        Set<String> live = new TreeSet<>();
+        for (Partition partition : Partition.all(rig.state)) {
+            String manifest = Snapshot.of(rig.state, partition).manifest();
+            live.add(manifest);
+            live.addAll(Manifest.decode(rig.bucket.objects().get(manifest)).packKeys());
+        }
+        assertThat(rig.bucket.keys("")).containsExactlyElementsOf(live);
+    }
+}
