@@ -11,6 +11,7 @@ import tools.jackson.databind.JsonNode;
 /** Turns OpenSearch's query language into a {@link Query}, and refuses by name whatever it does not support. */
 final class QueryParser {
     private static final int MAX_CLAUSES = 1024;
+    private static final int MAX_TERM_CHARS = 32_766;
     private static final BigInteger LEAST = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST = BigInteger.valueOf(Long.MAX_VALUE);
 
@@ -119,6 +120,9 @@ final class QueryParser {
     }
 
     private static String termOf(String path, Field field, String text) {
+        if (text.length() > MAX_TERM_CHARS) {
+            throw Failure.invalid("a term for [" + path + "] is longer than " + MAX_TERM_CHARS + " characters");
+        }
         return field.type() == FieldType.BOOLEAN ? String.valueOf(Values.truth(path, text)) : text;
     }
 

@@ -118,8 +118,8 @@ final class Applier {
     @Nullable
     Outcome apply(ClusterState state, int shard, LogRecord record) throws IOException {
         Write write = record.write();
+        Mapping mapping = mappings.find(state, write.index());
         try {
-            Mapping mapping = mappings.find(state, write.index());
             if (mapping == null) {
                 if (!Mappings.hasRoomForIndex(state)) {
                     throw Failure.invalid("the cluster has " + Mappings.MAX_INDEXES + " indexes, which is the limit");

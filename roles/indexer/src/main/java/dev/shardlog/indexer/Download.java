@@ -80,14 +80,14 @@ final class Download {
             int start = (int) ((entry.offset() + output.getFilePointer()) % entry.packBytes());
             int length = (int) Math.min(entry.packBytes() - start, file.length() - output.getFilePointer());
             if (start + length > pack.length) {
-                throw Failure.unknown("snapshot object " + key.orElseThrow() + " is too short");
+                throw Snapshot.unusable("snapshot object " + key.orElseThrow() + " is too short");
             }
             output.writeBytes(pack, start, length);
             if (output.getFilePointer() == file.length()) {
                 out = null;
                 output.close();
                 if (!IndexFiles.holds(folder, file)) {
-                    throw Failure.unknown(file.name() + " of snapshot " + entry.upload() + " fails its checksum");
+                    throw Snapshot.unusable(file.name() + " of snapshot " + entry.upload() + " fails its checksum");
                 }
                 missing.removeFirst();
             }

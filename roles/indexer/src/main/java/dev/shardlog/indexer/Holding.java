@@ -91,7 +91,18 @@ final class Holding {
         }
         opening = "downloading its snapshot";
         return onFiles(this::folder)
-                .thenCompose(files -> new Download(around.bucket(), this::onFiles, files).run(snapshot));
+                .thenCompose(files -> new Download(around.bucket(), this::onFiles, files).run(snapshot))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    if (failure.kind() == Failure.Kind.GONE && !snapshot.damaged()) {
+                        // This conflicts, as it should, if the snapshot has merely been replaced.
+                        around.loop()
+                                .detach(around.metadata()
+                                        .commit(snapshot.asDamaged()
+                                                .replacing(partition, Snapshot.versionOf(state, partition))));
+                    }
+                    throw failure;
+                });
     }
 
     private Opened openStore(ClusterState state) throws IOException {

@@ -39,10 +39,9 @@ record Manifest(List<Entry> files) {
         return require(bucket, snapshot.manifest()).thenApply(Manifest::decode);
     }
 
-    /** An object can be absent because a newer snapshot has replaced its own, so that is a passing failure. */
     static CompletableFuture<byte[]> require(Bucket bucket, String key) {
         return bucket.get(key)
-                .thenApply(found -> found.orElseThrow(() -> Failure.retryable("the store has no object " + key)));
+                .thenApply(found -> found.orElseThrow(() -> Snapshot.unusable("the store has no object " + key)));
     }
 
     Set<String> packKeys() {
@@ -71,7 +70,7 @@ record Manifest(List<Entry> files) {
         if (length < 0
                 || Bytes.getInt(bytes, 0) != MAGIC
                 || Bytes.getInt(bytes, 8) != Bytes.crc32c(bytes, HEADER_BYTES, length)) {
-            throw Failure.unknown("a snapshot's manifest is damaged");
+            throw Snapshot.unusable("a snapshot's manifest is damaged");
         }
         if (Bytes.getInt(bytes, 4) != FORMAT) {
             throw Failure.invalid("a snapshot has format " + Bytes.getInt(bytes, 4) + "; this version reads " + FORMAT);

@@ -1,9 +1,13 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.search.Partition;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * at least as much of every shard.
  *
  * @param manifest the key of its {@link Manifest} in the bucket
+ * @param damaged whether a download found an object lost or wrong, so that the next upload must be a whole one
  */
-record Snapshot(String uploader, String manifest, long[] positions) {
+record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
     static String keyOf(Partition partition) {
         return "snapshots/" + partition.id();
@@ -21,6 +26,21 @@ record Snapshot(String uploader, String manifest, long[] positions) {
     static @Nullable Snapshot of(ClusterState state, Partition partition) {
         Stored stored = state.values().get(keyOf(partition));
         return stored == null ? null : Wire.decode(stored.bytes(), Snapshot.class);
+    }
+
+    /** Points the metadata at this snapshot, unless the pointer has changed since that version. */
+    Command.Put replacing(Partition partition, long version) {
+        String key = keyOf(partition);
+        return new Command.Put(Map.of(key, version), Map.of(key, Wire.encode(this)), List.of());
+    }
+
+    Snapshot asDamaged() {
+        return new Snapshot(uploader, manifest, positions, true);
+    }
+
+    /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
+    static Failure unusable(String why) {
+        return new Failure(Failure.Kind.GONE, why);
     }
 
     /** 0 if there is none yet. */

@@ -4,17 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Wire;
 import dev.shardlog.search.Partition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +67,8 @@ final class Snapshots {
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
-        if (!Positions.reach(replica.searchable(), covered) || Arrays.equals(replica.searchable(), covered)) {
+        boolean useful = isDamaged() || !Arrays.equals(replica.searchable(), covered);
+        if (!useful || !Positions.reach(replica.searchable(), covered)) {
             waitingSinceNs = loop.nowNs();
         } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
@@ -98,7 +96,14 @@ final class Snapshots {
         }
     }
 
+    private boolean isDamaged() {
+        return current != null && current.damaged();
+    }
+
     private Duration waitBeforeUpload(ClusterState state, long periodMillis) {
+        if (isDamaged()) {
+            return Duration.ofMillis(LEAST_PERIOD_MILLIS);
+        }
         List<String> replicas = partition.replicas();
         String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
         Member member = state.members().get(usual);
@@ -112,34 +117,38 @@ final class Snapshots {
     private void upload(Replica replica) {
         uploading = true;
         long replaces = version;
-        CompletableFuture<Manifest> previous =
-                current == null ? completedFuture(new Manifest(List.of())) : Manifest.fetch(around.bucket(), current);
+
         String name = Snapshot.uploadsAfter(partition, replaces)
                 + "-%016x".formatted(loop.random().nextLong());
         loop.when(
-                previous
-                        // With no manifest to build on, a whole upload mends the snapshot.
-                        .exceptionally(error -> {
-                            if (!failing) {
-                                throw Failure.of(error);
-                            }
-                            return new Manifest(List.of());
-                        })
-                        .thenCompose(manifest -> replica.pin()
+                reusable()
+                        .thenCompose(previous -> replica.pin()
                                 .thenCompose(
-                                        pin -> publish(new Upload(around, replica, name, pin, manifest), pin, replaces)
+                                        pin -> publish(new Upload(around, replica, name, pin, previous), pin, replaces)
                                                 .whenComplete((state, error) -> replica.unpin(pin)))),
                 state -> finish(null),
                 this::finish);
     }
 
+    /** The files that need no upload. */
+    private CompletableFuture<Manifest> reusable() {
+        Manifest none = new Manifest(List.of());
+        if (current == null || current.damaged()) {
+            return completedFuture(none);
+        }
+        return Manifest.fetch(around.bucket(), current).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() != Failure.Kind.GONE) {
+                throw failure;
+            }
+            return none;
+        });
+    }
+
     private CompletableFuture<ClusterState> publish(Upload upload, Store.Pin pin, long replaces) {
-        String key = Snapshot.keyOf(partition);
-        byte[] pointer = Wire.encode(new Snapshot(around.name(), upload.manifestKey(), pin.positions()));
+        Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false);
         lastUploadBytes = upload.totalBytes();
-        return upload.run()
-                .thenCompose(stored -> around.metadata()
-                        .commit(new Command.Put(Map.of(key, replaces), Map.of(key, pointer), List.of())));
+        return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
     }
 
     private void finish(@Nullable Failure failure) {

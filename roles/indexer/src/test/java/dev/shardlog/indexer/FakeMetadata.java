@@ -23,7 +23,11 @@ final class FakeMetadata implements Metadata {
     FakeMetadata(Rig rig, SimNode node) {
         this.rig = rig;
         this.node = node;
-        node.every(FEED_PERIOD, () -> seen = reachable() ? rig.state : seen);
+        node.every(FEED_PERIOD, () -> {
+            if (reachable()) {
+                seen = rig.state;
+            }
+        });
     }
 
     @Override
@@ -38,7 +42,10 @@ final class FakeMetadata implements Metadata {
 
     @Override
     public CompletableFuture<ClusterState> commit(Command command) {
-        return sync().thenApply(before -> seen = rig.commit(command));
+        return sync().thenApply(before -> {
+            seen = rig.commit(command);
+            return seen;
+        });
     }
 
     @Override
@@ -47,7 +54,8 @@ final class FakeMetadata implements Metadata {
             if (!reachable()) {
                 throw Failure.unknown("no leader answers");
             }
-            return seen = rig.state;
+            seen = rig.state;
+            return seen;
         });
     }
 

@@ -107,7 +107,7 @@ final class Rig {
                 conditions.put(name, condition);
             }
         };
-        var unused = new Indexer(
+        var _ = new Indexer(
                 node,
                 node.network(),
                 new FakeMetadata(this, node),
@@ -120,7 +120,8 @@ final class Rig {
 
     ClusterState commit(Command command) {
         try {
-            return state = state.apply(command);
+            state = state.apply(command);
+            return state;
         } catch (Failure refused) {
             conflicts++;
             throw refused;

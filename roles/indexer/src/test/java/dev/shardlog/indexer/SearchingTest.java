@@ -142,7 +142,7 @@ class SearchingTest {
                 "{\"match\":{\"t\":\"" + words + "\"}}",
                 "{\"range\":{\"t\":{\"gte\":\"" + "x".repeat(100_000) + "\"}}}",
                 "{\"bool\":{\"boost\":1e38,\"must\":{\"match_all\":{\"boost\":1e38}}}}")) {
-            assertThatThrownBy(() -> rig.search("shop", "{\"query\":" + query + "}"))
+            assertThatThrownBy(() -> rig.search("shop", "{\"query\":" + query + "}"), "%.30s", query)
                     .isInstanceOfSatisfying(
                             Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.INVALID));
         }

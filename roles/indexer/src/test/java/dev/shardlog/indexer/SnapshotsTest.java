@@ -100,7 +100,7 @@ class SnapshotsTest {
     }
 
     @Test
-    void aDamagedSnapshotIsNeverOpened() {
+    void aDamagedSnapshotIsNeverOpenedAndTheOtherReplicaMendsIt() {
         Rig rig = started(1, 1);
         write(rig, 200);
         rig.awaitCleanup();
@@ -111,8 +111,9 @@ class SnapshotsTest {
                 Duration.ofSeconds(10),
                 "the damage to be named",
                 () -> rig.conditions.get("indexer-2").waitingFor().contains("fails its checksum"));
-        pack[100] ^= 1;
+        rig.awaitReady();
         rig.assertAgreesWithModel("shop");
+        assertOnlyLiveObjectsRemain(rig);
     }
 
     @Test
