@@ -62,6 +62,14 @@ public record ClusterState(
         return shards.get(number);
     }
 
+    public BackendSpec backend(String name) {
+        BackendSpec spec = backends.get(name);
+        if (spec == null) {
+            throw Failure.invalid("no backend '" + name + "'; there are " + backends.keySet());
+        }
+        return spec;
+    }
+
     public List<Member> members(Role role) {
         return members.values().stream().filter(member -> member.role() == role).toList();
     }

@@ -42,7 +42,7 @@ public sealed interface Command {
                     replicas.add(indexer);
                     requireNonNull(draft.consumers().get(indexer)).positions().put(number, 0L);
                 }
-                draft.shards().add(new Shard(number, "", backend, backend, Chain.EMPTY, List.copyOf(replicas)));
+                draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, List.copyOf(replicas)));
             }
         }
     }
@@ -103,10 +103,7 @@ public sealed interface Command {
     record Switch(long id, long ifVersion, String to, List<Integer> shards) implements Command {
         @Override
         public void applyTo(Draft draft) {
-            if (!draft.before.backends().containsKey(to)) {
-                throw Failure.invalid("no backend '" + to + "'; there are "
-                        + draft.before.backends().keySet());
-            }
+            String backend = draft.before.backend(to).name();
             if (draft.order.equals(new ClusterState.Order(ifVersion + 1, id))) {
                 return;
             }
@@ -115,7 +112,19 @@ public sealed interface Command {
                         "the order expects version " + ifVersion + ", but the latest is " + draft.order.version());
             }
             draft.order = new ClusterState.Order(ifVersion + 1, id);
-            shards.forEach(number -> draft.changeShard(number, shard -> shard.heading(to, shard.target())));
+            shards.forEach(number -> draft.changeShard(number, shard -> shard.ordered(backend, ifVersion + 1)));
+        }
+    }
+
+    /** An operator forbids, or allows again, falling back to a backend. */
+    record Exclude(String backend, boolean excluded) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.backends()
+                    .put(
+                            backend,
+                            new BackendSpec(
+                                    backend, draft.before.backend(backend).servedBy(), excluded));
         }
     }
 
@@ -124,8 +133,7 @@ public sealed interface Command {
         @Override
         public void applyTo(Draft draft) {
             if (draft.order.version() == orderVersion) {
-                shards.forEach(
-                        number -> draft.changeShard(number, shard -> shard.heading(shard.desired(), shard.desired())));
+                shards.forEach(number -> draft.changeShard(number, Shard::cleared));
             }
         }
     }

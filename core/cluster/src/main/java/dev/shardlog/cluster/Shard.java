@@ -9,10 +9,12 @@ import java.util.List;
  *
  * @param owner the writer that holds the chain's epoch; empty until one has joined
  * @param desired the backend that an operator last ordered
+ * @param order the version of that order; 0 if there has been none
  * @param target the backend that the coordinator has cleared the owner to use
  * @param replicas the indexers that hold its documents
  */
-public record Shard(int number, String owner, String desired, String target, Chain chain, List<String> replicas) {
+public record Shard(
+        int number, String owner, String desired, long order, String target, Chain chain, List<String> replicas) {
     /** Whether the shard writes to this backend, and a takeover no longer needs the one before. */
     public boolean settledOn(String backend) {
         Segment open = chain.open();
@@ -23,14 +25,18 @@ public record Shard(int number, String owner, String desired, String target, Cha
     }
 
     Shard ownedBy(String writer) {
-        return new Shard(number, writer, desired, target, chain.nextEpoch(), replicas);
+        return new Shard(number, writer, desired, order, target, chain.nextEpoch(), replicas);
     }
 
-    Shard heading(String nowDesired, String nowTarget) {
-        return new Shard(number, owner, nowDesired, nowTarget, chain, replicas);
+    Shard ordered(String backend, long version) {
+        return new Shard(number, owner, backend, version, target, chain, replicas);
+    }
+
+    Shard cleared() {
+        return new Shard(number, owner, desired, order, desired, chain, replicas);
     }
 
     Shard with(Chain changed) {
-        return new Shard(number, owner, desired, target, changed, replicas);
+        return new Shard(number, owner, desired, order, target, changed, replicas);
     }
 }

@@ -200,8 +200,7 @@ public final class ShardLog {
     private void bridgeTo(Destination to, @Nullable Segment last, long length, long bytes) {
         long start = last == null ? 0 : last.positionAfter(length);
         require(released <= start && start <= flushed, "no end falls below a released write");
-        SegmentId id = new SegmentId(shard, epoch, segmentsOpened++);
-        Segment segment = Segment.open(id, to.backend(), to.placement(), start);
+        Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start);
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
         producers.forget(released, loop.wallMicros());
         opened.append(1, Batch.encode(timestamp, -1, checkpoint(start), List.of()));
@@ -213,6 +212,11 @@ public final class ShardLog {
         Segment.End end = new Segment.End(length, loop.wallMicros(), Math.max(0, bytes));
         bridge = new Bridge(new Link(last == null ? null : last.id(), end, segment), opened);
         owner.needsAttention(this);
+    }
+
+    /** An id that nothing else will use. */
+    public SegmentId newSegmentId() {
+        return new SegmentId(shard, epoch, segmentsOpened++);
     }
 
     /** The link to commit, again and again, until {@link #observe} shows it or the epoch has passed. */
@@ -296,6 +300,11 @@ public final class ShardLog {
 
     public boolean isBroken() {
         return requireNonNull(current).isBroken();
+    }
+
+    /** Whether the open segment has confirmed less than it was given. */
+    public boolean awaitsBackend() {
+        return requireNonNull(current).durableLength() < current.appendedLength();
     }
 
     /** The chain's open segment. */

@@ -13,11 +13,21 @@ final class OwnedShard {
 
     final int number;
     final int epoch;
+
+    /** The last order seen for it. */
+    long order;
+
+    /** Whether its takeover has everything but a backend to go on with. */
+    boolean homeless;
+
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
     private String waitingFor = "its takeover";
     private boolean closed;
+    private String watchedBackend = "";
+    private long watchedTail;
+    private int stalledTicks;
 
     OwnedShard(int number, int epoch) {
         this.number = number;
@@ -37,6 +47,7 @@ final class OwnedShard {
 
     void start(ShardLog started) {
         log = started;
+        homeless = false;
         waitingFor = "its first link";
     }
 
@@ -74,6 +85,19 @@ final class OwnedShard {
         Parked first = parked.removeFirst();
         parkedBytes -= first.entry().size();
         return first;
+    }
+
+    /**
+     * Call once a tick with the backend that the shard is waiting for, or the empty string. Returns for how many ticks that
+     * one has confirmed nothing. Counting ticks, not time, keeps this process's own pauses from being blamed on it.
+     */
+    int watch(String backend) {
+        long tail = log == null ? 0 : log.tail();
+        stalledTicks =
+                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail ? stalledTicks + 1 : 0;
+        watchedBackend = backend;
+        watchedTail = tail;
+        return stalledTicks;
     }
 
     void close() {

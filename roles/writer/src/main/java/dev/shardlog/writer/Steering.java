@@ -1,5 +1,6 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Destination;
@@ -8,8 +9,10 @@ import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Decides where a shard's log belongs, and when it should start a new segment. */
 final class Steering {
@@ -21,20 +24,39 @@ final class Steering {
     private final Loop loop;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
+    private final Fallback fallback;
     private final WriterTuning tuning;
 
-    Steering(Loop loop, Metadata metadata, Function<String, Backend> backends, WriterTuning tuning) {
+    Steering(Loop loop, Metadata metadata, Function<String, Backend> backends, Fallback fallback, WriterTuning tuning) {
+        this.fallback = fallback;
         this.loop = loop;
         this.metadata = metadata;
         this.backends = backends;
         this.tuning = tuning;
     }
 
-    /** The target backend if it can take appends, and otherwise the one that the shard is on. */
+    /**
+     * The backend in the best standing that can take appends. Among equals that is the target, then the one that the shard
+     * is on. Others are considered only when one of those two is suspect, and a silent one is not worth moving to.
+     */
     Optional<Destination> destination(Shard shard) {
         Segment open = shard.chain().open();
-        return placeOn(shard.target(), shard)
-                .or(() -> open == null ? Optional.empty() : placeOn(open.backend(), shard));
+        String present = open == null ? shard.target() : open.backend();
+        if (isTrusted(shard.target()) && isTrusted(present)) {
+            return placeOn(shard.target(), shard).or(() -> placeOn(present, shard));
+        }
+        Stream<String> others = metadata.state().backends().values().stream()
+                .filter(spec -> !spec.excluded())
+                .map(BackendSpec::name);
+        return Stream.concat(Stream.of(shard.target(), present), others)
+                .filter(backend -> backend.equals(present) || fallback.standingOf(backend) != Fallback.Standing.SILENT)
+                .sorted(Comparator.comparing(fallback::standingOf))
+                .flatMap(backend -> placeOn(backend, shard).stream())
+                .findFirst();
+    }
+
+    private boolean isTrusted(String backend) {
+        return fallback.standingOf(backend) == Fallback.Standing.TRUSTED;
     }
 
     void steer(ShardLog log) {
@@ -47,8 +69,7 @@ final class Steering {
         }
         if (!wanted.get().equals(Destination.of(log.segment()))
                 || (log.isBroken() && loop.hasElapsed(log.segmentOpenedNs(), MIN_AGE_WHEN_BROKEN))) {
-            // While a link is in flight, a healthy segment is all that keeps writes going, and only if the new one is
-            // healthy too. With no metadata store to settle it, staying is safer.
+            // A bridge needs both segments, so with no metadata store to end it, a working segment is better kept.
             if (log.isBroken() || metadata.reachable()) {
                 log.cut(wanted.get());
             }

@@ -5,14 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.log.Takeover;
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.reader.ConfirmTails;
@@ -26,8 +29,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +49,8 @@ public final class Writer {
     private final WriterTuning tuning;
     private final ChainReader chains;
     private final OwnedShards shards = new OwnedShards();
+    private final Function<String, Backend> backends;
+    private final Fallback fallback;
     private final Steering steering;
     private final Linker linker;
     private final Intake intake;
@@ -66,7 +74,9 @@ public final class Writer {
         this.presence = presence;
         this.tuning = tuning;
         this.chains = new ChainReader(backends);
-        this.steering = new Steering(loop, metadata, backends, tuning);
+        this.backends = backends;
+        this.fallback = new Fallback(loop, backend -> probe(backend, Fallback.SILENT_AFTER));
+        this.steering = new Steering(loop, metadata, backends, fallback, tuning);
         this.linker = new Linker(loop, metadata, shards);
         this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
         this.cache = new TailCache(tuning.cacheBytes());
@@ -78,6 +88,10 @@ public final class Writer {
         network.serve(ConfirmTails.class, tails::confirm);
         network.serve(
                 Routes.Lookup.class, lookup -> completedFuture(metadata.state().routes()));
+        network.serve(
+                Preflight.class,
+                asked -> probe(asked.backend(), Duration.ofMillis(asked.limitMillis()))
+                        .thenApply(took -> new Preflight.Passed(TimeUnit.MICROSECONDS.convert(took))));
         metadata.onChange(this::follow);
         loop.execute(this::follow);
         loop.every(TICK, this::tick);
@@ -95,9 +109,14 @@ public final class Writer {
                 owned = null;
             }
             if (owned != null) {
+                if (owned.order != shard.order()) {
+                    owned.order = shard.order();
+                    fallback.ordered(shard.desired());
+                }
                 owned.observe(shard.chain());
             } else if (joined && shard.owner().equals(presence.name())) {
                 OwnedShard gained = new OwnedShard(shard.number(), shard.chain().epoch());
+                gained.order = shard.order();
                 shards.add(gained);
                 takeOver(gained);
             }
@@ -131,6 +150,7 @@ public final class Writer {
         Shard shard = metadata.state().shard(owned.number);
         Optional<Destination> first = steering.destination(shard);
         if (first.isEmpty()) {
+            owned.homeless = shard.chain().open() != null;
             owned.waitFor("enough servers of backend '" + shard.target() + "'");
             loop.schedule(TICK, () -> resume(owned, found));
             return;
@@ -139,6 +159,34 @@ public final class Writer {
             cache.follow(owned.number);
         }
         owned.start(new ShardLog(loop, chains, tuning.log(), events, owned.number, owned.epoch, found, first.get()));
+    }
+
+    /** A writer with no shard to try a backend with has nothing against it. */
+    private CompletableFuture<Duration> probe(String backend, Duration limit) {
+        List<ShardLog> logs = shards.all().stream()
+                .map(OwnedShard::log)
+                .filter(Objects::nonNull)
+                .toList();
+        if (logs.isEmpty()) {
+            return completedFuture(Duration.ZERO);
+        }
+        SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();
+        return Probe.run(loop, backends.apply(backend), spare, limit);
+    }
+
+    private void watchBackends() {
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.writableLog();
+            String awaited = "";
+            if (log != null && log.awaitsBackend()) {
+                awaited = log.segment().backend();
+            } else if (shard.homeless) {
+                awaited = metadata.state().shard(shard.number).target();
+            }
+            if (shard.watch(awaited) >= Fallback.SILENT_AFTER.dividedBy(TICK)) {
+                fallback.stalled(awaited);
+            }
+        }
     }
 
     private void flush() {
@@ -158,6 +206,7 @@ public final class Writer {
 
     private void tick() {
         intake.expire();
+        watchBackends();
         steer.request();
         List<OwnedShard> stuck = shards.all().stream()
                 .filter(shard -> shard.writableLog() == null)
@@ -169,12 +218,16 @@ public final class Writer {
             OwnedShard first = stuck.getFirst();
             waitingFor =
                     stuck.size() + " unwritable shards; shard " + first.number + " waits for " + first.waitingFor();
+        } else if (!fallback.suspects().isEmpty()) {
+            waitingFor = "backend " + String.join(" and ", fallback.suspects())
+                    + " to answer for a while; shards fall back meanwhile";
         }
         Map<String, Long> figures = new TreeMap<>();
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
         figures.put("unreleased_bytes", intake.heldBytes());
         figures.put("overloaded_entries", intake.refusals());
+        figures.put("fallbacks", fallback.fallbacks());
         presence.report(new Condition(waitingFor, figures));
     }
 

@@ -1,0 +1,65 @@
+package dev.shardlog.log;
+
+import static dev.shardlog.runtime.Invariants.require;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Tries a backend as a shard would use it, on a segment that is never linked and so is cleaned up like any orphan. */
+public final class Probe implements Loglet.Listener {
+    private static final int PAYLOAD_BYTES = 64;
+
+    private final CompletableFuture<Done> durable = new CompletableFuture<>();
+
+    private Probe() {}
+
+    /** Appends, seals, finds the tail and reads back, within {@code limit}. Returns how long the append took. */
+    public static CompletableFuture<Duration> run(Loop loop, Backend backend, SegmentId spare, Duration limit) {
+        Optional<Placement> placement = backend.place(spare.shard());
+        if (placement.isEmpty()) {
+            return failedFuture(Failure.retryable("too few of its servers are usable"));
+        }
+        byte[] payload = new byte[PAYLOAD_BYTES];
+        loop.random().nextBytes(payload);
+        Loglet loglet = backend.loglet(spare, placement.get());
+        Probe probe = new Probe();
+        Loglet.Appender appender = loglet.open(probe);
+        long startNs = loop.nowNs();
+        appender.append(Block.of(spare, 0, 1, payload));
+        CompletableFuture<Duration> tried = probe.durable.thenCompose(done -> {
+            Duration appendTook = Duration.ofNanos(loop.nowNs() - startNs);
+            return loglet.seal()
+                    .thenCompose(closed -> loglet.findTail())
+                    .thenCompose(tail -> loglet.read(0, 1, PAYLOAD_BYTES))
+                    .thenApply(blocks -> {
+                        require(
+                                blocks.getFirst().payload().equals(ByteBuffer.wrap(payload)),
+                                "a backend returns what it stored");
+                        return appendTook;
+                    });
+        });
+        return loop.within(limit, "a trial append, seal and read", tried)
+                .whenComplete((took, failure) -> appender.close());
+    }
+
+    @Override
+    public void durable(long tail) {
+        durable.complete(Done.DONE);
+    }
+
+    @Override
+    public void broken(Failure cause) {
+        durable.completeExceptionally(cause);
+    }
+}

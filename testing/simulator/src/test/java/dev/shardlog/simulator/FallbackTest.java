@@ -1,0 +1,119 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Preflight;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards leave a backend that stops answering, and return to it, with no operator. Time here is virtual. */
+class FallbackTest {
+    private static Runnable silence(Scene scene, String backend) {
+        if (backend.equals(OBJECTS)) {
+            return scene.cluster.bucket().hold(call -> true)::lift;
+        }
+        scene.cluster
+                .names(Role.BROKER)
+                .forEach(name -> scene.cluster.node(name).kill());
+        return () -> scene.cluster.names(Role.BROKER).forEach(scene.cluster::reboot);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void noWriteWaitsThreeSecondsThroughTheLossOfABackend(String backend) {
+        Scene scene = new Scene(4, backend);
+        scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
+        Runnable restore = silence(scene, backend);
+        List<CompletableFuture<Ack>> writes = new ArrayList<>();
+        for (int tick = 0; tick < 100; tick++) {
+            writes.add(scene.call(tick % 4).attempt(Duration.ofSeconds(3)));
+            scene.runMillis(100);
+        }
+        writes.forEach(scene.world::await);
+        assertThat(scene.open(0).backend()).isNotEqualTo(backend);
+        assertThat(scene.shard(0).desired()).isEqualTo(backend);
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains(backend);
+        restore.run();
+        scene.runMillis(4000);
+        assertThat(scene.open(0).backend()).as("during the hold-down").isNotEqualTo(backend);
+        scene.awaitSettled(backend);
+        assertThat(scene.verify()).isEqualTo(100);
+    }
+
+    @Test
+    void aBackendThatComesAndGoesIsLeftOnce() {
+        Scene scene = new Scene(1, OBJECTS);
+        scene.clients.pipeline(Duration.ofMillis(50), ProducerOptions.DEFAULT);
+        for (int round = 0; round < 5; round++) {
+            Runnable restore = silence(scene, OBJECTS);
+            scene.runMillis(4000);
+            restore.run();
+            scene.runMillis(2000);
+        }
+        assertThat(scene.cluster.condition(scene.owner(0)).figures()).containsEntry("fallbacks", 1L);
+        assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
+        scene.order(OBJECTS);
+        scene.runMillis(500);
+        assertThat(scene.shard(0).settledOn(OBJECTS))
+                .as("an order overrides the hold-down")
+                .isTrue();
+        assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
+    void anExcludedBackendIsNotFallenBackTo() {
+        Scene scene = new Scene(1, OBJECTS);
+        scene.world.await(scene.clients.commit(new Command.Exclude(BROKERS, true)));
+        Runnable restore = silence(scene, OBJECTS);
+        CompletableFuture<Ack> write = scene.call(0).send();
+        scene.runMillis(6000);
+        assertThat(write).isNotDone();
+        assertThat(scene.open(0).backend()).isEqualTo(OBJECTS);
+        restore.run();
+        scene.world.await(write);
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @Test
+    void aWritersOwnPauseIsNotBlamedOnItsBackend() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1), OBJECTS);
+        CompletableFuture<Ack> write = scene.call(0).send();
+        scene.runMillis(1);
+        scene.cluster.node("writer-1").pause();
+        scene.runMillis(5000);
+        scene.cluster.node("writer-1").resume();
+        scene.world.await(write);
+        scene.runMillis(200);
+        assertThat(scene.cluster.condition("writer-1").figures()).containsEntry("fallbacks", 0L);
+    }
+
+    @Test
+    void aPreflightPassesOrSaysWhyNot() {
+        Scene scene = new Scene(1, BROKERS);
+        Supplier<Preflight.Passed> preflight = () -> scene.world.await(scene.app
+                .network()
+                .call(World.addressOf(scene.owner(0)), new Preflight(OBJECTS, 1000), Duration.ofSeconds(5)));
+        assertThat(preflight.get().appendMicros()).isPositive();
+        Runnable restore = silence(scene, OBJECTS);
+        assertThatThrownBy(preflight::get).hasMessageContaining("a trial append, seal and read timed out");
+        restore.run();
+        scene.switchTo(OBJECTS);
+        scene.call(0).await();
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+}
