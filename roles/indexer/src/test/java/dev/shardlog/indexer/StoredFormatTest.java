@@ -39,7 +39,7 @@ class StoredFormatTest {
         rig.startAll();
 
         assertThat(rig.await(rig.client.digest(0)).at("/replicas/0/digest").asString())
-                .isEqualTo("");
+                .isEqualTo("6cb4ec0170d2bbadefb5bf8344cfb526660636762371b8b2df59d0555a739603");
         for (String query : List.of(
                 "{\"match\":{\"title\":\"KETTLE\"}}",
                 "{\"term\":{\"title.keyword\":\"Oak lamp\"}}",
