@@ -44,7 +44,7 @@ final class Consensus {
             AwakeClock clock,
             MetadataTuning tuning) {
         RaftCodec codec = new RaftCodec(members);
-        RaftScheduler scheduler = new RaftScheduler(loop);
+        RaftScheduler scheduler = new RaftScheduler(loop, store::lastFlushNs);
         RaftTransport transport = new RaftTransport(loop, network, self, codec);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)

@@ -3,6 +3,7 @@ package dev.shardlog.metadata;
 import dev.shardlog.runtime.Loop;
 import io.microraft.RaftNode;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.RaftNodeStatusAwareTask;
 import io.microraft.model.message.RaftMessage;
 import java.lang.invoke.MethodHandle;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Runs MicroRaft on the node's loop, on a clock {@link #SPEED} times as fast as the real one, because its timeouts are
@@ -28,10 +30,12 @@ final class RaftScheduler implements RaftNodeExecutor {
     private static final MethodHandle TASK_BODY = findTaskBody();
 
     private final Loop loop;
+    private final LongSupplier flushNs;
     private boolean runNextAtOnce;
 
-    RaftScheduler(Loop loop) {
+    RaftScheduler(Loop loop, LongSupplier flushNs) {
         this.loop = loop;
+        this.flushNs = flushNs;
     }
 
     static Clock clock(AwakeClock awake) {
@@ -65,6 +69,10 @@ final class RaftScheduler implements RaftNodeExecutor {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         long delayNs = unit.toNanos(delay) / SPEED;
+        if (task instanceof LeaderElectionTimeoutTask) {
+            // Each voter flushes before it answers. On slow disks a fixed timeout would end every election early.
+            delayNs += 4 * flushNs.getAsLong();
+        }
         loop.schedule(Duration.ofNanos(delayNs + loop.random().nextLong(1 + delayNs / 4)), () -> run(task));
     }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftTransport implements Transport {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration QUIET_AFTER_VOTING = Duration.ofMillis(300);
 
     record RaftCall(Address from, PeerMessage message) implements Request<RaftAnswer> {}
 
@@ -38,12 +39,14 @@ final class RaftTransport implements Transport {
     private final Set<Address> receivingSnapshot = new HashSet<>();
     private final List<PeerMessage> replies = new ArrayList<>();
     private Consumer<RaftMessage> node = message -> {};
+    private long quietUntilNs;
 
     RaftTransport(Loop loop, Network network, Address self, RaftCodec codec) {
         this.loop = loop;
         this.network = network;
         this.self = self;
         this.codec = codec;
+        this.quietUntilNs = loop.nowNs();
     }
 
     /** Starts to take messages. The node must have handled each by the time it returns. */
@@ -63,9 +66,13 @@ final class RaftTransport implements Transport {
         }
         try {
             PeerMessage encoded = RaftCodec.encode(message);
+            // The library lets a member stand for election just after it has voted, and depose its own candidate.
+            if (encoded instanceof PeerMessage.Vote vote && vote.granted()) {
+                quietUntilNs = loop.nowNs() + QUIET_AFTER_VOTING.toNanos();
+            }
             if (encoded instanceof Reply) {
                 replies.add(encoded);
-            } else {
+            } else if (!(encoded instanceof PeerMessage.AskPreVote) || loop.nowNs() - quietUntilNs >= 0) {
                 call((Address) target.getId(), encoded);
             }
         } catch (RuntimeException | Error fatal) {

@@ -32,6 +32,7 @@ final class Store {
     private Disk.File file;
     private long size;
     private long rewrittenSize;
+    private long lastFlushNs;
     private @Nullable ByteArrayOutputStream flushedDuringRewrite;
 
     /** Opens the file that {@link #write} has just made of {@code written}. */
@@ -71,6 +72,11 @@ final class Store {
         return image.term();
     }
 
+    /** How long the latest flush took. */
+    long lastFlushNs() {
+        return lastFlushNs;
+    }
+
     void add(Change change) {
         image.apply(change);
         unflushed.add(change);
@@ -91,7 +97,9 @@ final class Store {
         }
         byte[] frame = StoreFormat.frame(unflushed);
         unflushed.clear();
+        long startNs = loop.nowNs();
         append(frame);
+        lastFlushNs = loop.nowNs() - startNs;
         if (flushedDuringRewrite != null) {
             flushedDuringRewrite.writeBytes(frame);
         } else if (size - rewrittenSize > Math.max(compactBytes, rewrittenSize)) {
