@@ -1,0 +1,29 @@
+# How documents lie in Lucene
+
+**Problem.** At 100,000 writes a second with two replicas, indexers apply 200,000 writes a second, three quarters of
+them changes to a price or a stock count. Lucene indexes some 36,000 small documents a second on a thread, so the
+layout decides whether the database fits the machine.
+
+**Method.** `LayoutTrial` (commit c9ef17e, removed after it) gives raw Lucene one partition's share: 32 shards, 7,500
+Zipf writes per refresh, 24% of them upserts of 1.5 KB. It counts the thread's CPU time over 60 refreshes, after 60 to
+warm up, with merges in line. JSON is left out. Each row is one run, on a shared machine with other work on it.
+
+| Layout | Documents | CPU per write | Bytes written per write | CPU per search |
+|---|---|---|---|---|
+| **One index; re-index once per refresh; source as a binary doc value** | 62,500 | **13.6 µs** | 2,477 | 91 µs |
+| The same, but numbers and a patch updated in place | 62,500 | 16.0 µs | 1,814 | 93 µs |
+| The same as the first, but a Lucene update per write | 62,500 | 19.1 µs | 3,517 | 87 µs |
+| The same as the first, but the source as a compressed stored field | 62,500 | 26.9 µs | 2,487 | 90 µs |
+| The same as the first, but an index per shard | 62,500 | 29.5 µs | 2,502 | 1,461 µs |
+| **The first** | 625,000 | **22.1 µs** | 2,608 | 399 µs |
+| In place | 625,000 | 31.7 µs | 3,207 | 345 µs |
+
+**Choice.** The first. An index per shard makes a search 16 times dearer. Compression doubles the cost of a write and
+saves nothing on random filler; the price is that real text is stored uncompressed too.
+
+Updating in place was the favourite beforehand, and lost. Lucene rewrites a segment's whole column at each refresh that
+touches it, so the cost follows the size of the index and not the number of changes. Its search figure flatters it,
+since the trial never consults the updated columns. It may still win for documents with much more text than an
+eight-word title, which was not measured.
+
+Merging later (a floor of 2 MB, 16 segments a tier) wrote 12% less and made searches 25% dearer, so the defaults stay.
