@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * order, so a segment's tail on this broker has no holes below it. A link that falls too far behind is cut for good.
  */
 final class BrokerLink {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** It doubles with each resend, so that a disk slower than this still gets its answer through. */
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final int MAX_DOUBLINGS = 2;
     private static final Duration RESEND_AFTER = Duration.ofMillis(50);
 
     /** How long a parcel is resent once the other brokers have confirmed it, and while they have not. */
@@ -30,6 +33,7 @@ final class BrokerLink {
     private static final class Delivery {
         final Parcel parcel;
         final long queuedNs;
+        int sends;
         AppendBlocks.@Nullable Synced answer;
 
         Delivery(Parcel parcel, long queuedNs) {
@@ -105,10 +109,11 @@ final class BrokerLink {
         if (cut) {
             return;
         }
+        Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << Math.min(delivery.sends++, MAX_DOUBLINGS));
         AppendBlocks request =
                 new AppendBlocks(holder.incarnation(), delivery.parcel.blocks(), delivery.parcel.closed());
         peers.loop()
-                .when(peers.call(holder.name(), request, TIMEOUT), answer -> answered(delivery, answer), failure -> {
+                .when(peers.call(holder.name(), request, timeout), answer -> answered(delivery, answer), failure -> {
                     lastTrouble = failure.getMessage();
                     if (failure.isPassing()) {
                         peers.loop().schedule(RESEND_AFTER, () -> send(delivery));

@@ -12,6 +12,8 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -109,5 +111,23 @@ class BrokerPlacementTest {
         }
         assertThat(scene.world.nowNs()).isLessThan(Duration.ofSeconds(1).toNanos());
         assertThat(scene.writtenTo(0)).containsExactlyInAnyOrder("A", "B");
+    }
+
+    @Test
+    void answersThatTakeLongerThanTheFirstTimeoutStillCount() {
+        Scene scene = new Scene();
+        TestAppender writer = scene.open(SEGMENT);
+        writer.appendBlocks(1);
+        Deque<Wires.Rule> held = new ArrayDeque<>();
+        for (int tick = 0; tick < 60; tick++) {
+            Wires.Rule slow = scene.wires.hold(Wires.Message::answer);
+            scene.runMillis(100);
+            slow.stopMatching();
+            held.add(slow);
+            if (held.size() > 15) {
+                held.remove().lift();
+            }
+        }
+        assertThat(writer.allDurable()).isTrue();
     }
 }

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * soon after it was written is never copied.
  */
 final class Regrouper {
-    private static final int STEP_BYTES = 8 << 20;
+    private static final int STEP_BYTES = 16 << 20;
 
     /** How many times as long as a step took it then rests, which leaves the disk to appends when it is busy. */
     private static final int REST_FACTOR = 2;

@@ -1,5 +1,8 @@
 package dev.shardlog.broker.store;
 
+import static dev.shardlog.runtime.Invariants.require;
+
+import dev.shardlog.runtime.Disk;
 import java.time.Duration;
 
 /**
@@ -22,6 +25,11 @@ public record StoreTuning(
         Duration settle,
         Duration regroupAfter,
         long scrubBytesPerSecond) {
+    public StoreTuning {
+        require(fileBytes <= 1 << 30, "positions in a file fit 31 bits");
+        require(ioBytes > 0 && ioBytes % Disk.DIRECT_ALIGNMENT == 0, "reads and writes are whole pages");
+    }
+
     public static final StoreTuning DEFAULT = new StoreTuning(
             128 << 20,
             1 << 20,
