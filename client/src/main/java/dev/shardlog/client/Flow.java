@@ -12,6 +12,7 @@ final class Flow {
     final ProducerOptions options;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final AtomicLong attempts = new AtomicLong();
+    private final AtomicLong audits = new AtomicLong();
     private volatile @Nullable Failure failure;
 
     Flow(ProducerOptions options) {
@@ -42,6 +43,14 @@ final class Flow {
 
     void countAttempts(int writes) {
         attempts.setRelease(attempts.getPlain() + writes);
+    }
+
+    void countAudit() {
+        audits.setRelease(audits.getPlain() + 1);
+    }
+
+    long audits() {
+        return audits.get();
     }
 
     long attempts() {

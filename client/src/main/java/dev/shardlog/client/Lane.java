@@ -139,8 +139,9 @@ final class Lane {
             router.schedule(this);
         }
         if (first == null) {
-            part.acknowledge(position, timestamp);
-        }
+ part.acknowledge(position, timestamp);
+ } else {
+ flow.countAudit(); }
     }
 
     void failed(Attempt attempt, Failure cause) {

@@ -73,6 +73,11 @@ public final class Producer implements AutoCloseable {
         return flow.attempts();
     }
 
+    /** How many acknowledged entries have been sent again and got the same answer. */
+    public long audits() {
+        return flow.audits();
+    }
+
     /** Fails whatever is not acknowledged yet. Wait for the futures first to be sure of them. */
     @Override
     public void close() {

@@ -6,7 +6,9 @@ import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import java.net.URI;
 import java.time.Duration;
+import java.util.function.Supplier;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -30,9 +32,20 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     /** The largest object that the bundled store takes. */
     public static final int MAX_OBJECT_BYTES = 64 << 20;
 
+    public static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    /** The way to an endpoint, where a test cluster may lose calls. It is used on the loop. */
+    public interface Route {
+        Route DIRECT = new Route() {};
+
+        default <T> CompletableFuture<T> carry(URI endpoint, Duration timeout, Supplier<CompletableFuture<T>> call) {
+            return call.get();
+        }
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(S3Bucket.class);
     private static final int MAX_CALLS = 1024;
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
     /** S3 closes a connection that has been idle for about 20 s, and the SDK's pool one idle for 5 s. */
     private static final Duration WARM_PERIOD = Duration.ofSeconds(4);
@@ -45,6 +58,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final Loop loop;
     private final BucketConfig config;
     private final String root;
+    private final Duration timeout;
+    private final Route route;
     private final Steering steering;
     private final boolean[] probing;
     private final ExecutorService caller = Executors.newSingleThreadExecutor(
@@ -60,6 +75,12 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     public S3Bucket(Loop loop, BucketConfig config, String cluster, Duration timeout) {
+        this(loop, config, cluster, timeout, Route.DIRECT);
+    }
+
+    public S3Bucket(Loop loop, BucketConfig config, String cluster, Duration timeout, Route route) {
+        this.timeout = timeout;
+        this.route = route;
         this.loop = loop;
         this.config = config;
         this.root = cluster + "/";
@@ -205,7 +226,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         }
         calls++;
         steering.began(endpoint, loop.nowNs());
-        return clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller)
+        return route.carry(config.endpoints().get(endpoint), timeout, () -> clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller))
                 .handleAsync((value, error) -> finish(endpoint, value, error), loop);
     }
 

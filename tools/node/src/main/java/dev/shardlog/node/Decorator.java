@@ -1,6 +1,7 @@
 package dev.shardlog.node;
 
-import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.S3Bucket;
+import java.io.IOException;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -20,11 +21,10 @@ public interface Decorator {
         return real;
     }
 
-    default Disk disk(Disk real) {
+    default Disk disk(Disk real) throws IOException {
         return real;
     }
 
-    default Bucket bucket(Loop loop, Bucket real) {
-        return real;
-    }
+    default S3Bucket.Route route(Loop loop) {
+ return S3Bucket.Route.DIRECT; }
 }

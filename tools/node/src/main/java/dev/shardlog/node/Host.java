@@ -100,11 +100,11 @@ public final class Host {
     public Bucket bucket() {
         if (bucket == null) {
             NodeConfig config = node.config();
-            S3Bucket s3 = new S3Bucket(loop, config.bucket().with(node.secrets().bucket()), config.cluster());
+            S3Bucket s3 = new S3Bucket(loop, config.bucket().with(node.secrets().bucket()), config.cluster(), S3Bucket.TIMEOUT, decorator.route(loop));
             if (config.role() == Role.OBJECT_LOG) {
                 s3.keepWarm(WARM_CONNECTIONS);
             }
-            bucket = decorator.bucket(loop, s3);
+            bucket = s3;
         }
         return bucket;
     }

@@ -1,0 +1,123 @@
+package dev.shardlog.bench;
+
+import dev.shardlog.bench.metrics.Spread;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Switches;
+import dev.shardlog.bench.verdict.Verdict;
+import dev.shardlog.client.api.ApiJson;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
+
+/**
+ * How a run went.
+ *
+ * @param metrics by name; NaN where there was nothing to measure
+ * @param seconds the waits of the writes due in each second
+ */
+public record Report(
+        String scenario,
+        List<Verdict.Outcome> promises,
+        List<Judged> checks,
+        Map<String, Double> metrics,
+        List<Spread> seconds,
+        List<Switches.Order> orders) {
+
+    /** A check with its value. One that found nothing to measure has not passed. */
+    public record Judged(Scenario.Check check, double value) {
+        public boolean passed() {
+            return value <= check.atMost();
+        }
+    }
+
+    public boolean promisesKept() {
+        return promises.stream().allMatch(promise -> promise.broken() == 0);
+    }
+
+    public boolean passed() {
+        return promisesKept() && checks.stream().allMatch(Judged::passed);
+    }
+
+    public double metric(String name) {
+        return metrics.getOrDefault(name, Double.NaN);
+    }
+
+    /** Prints the promises, the checks, the outcome, and last the metrics, one to a line. */
+    public void print(PrintWriter out) {
+        for (Verdict.Outcome promise : promises) {
+            if (promise.broken() > 0) {
+                out.printf(Locale.ROOT, "BROKEN  %s, %,d times%n", promise.promise().label(), promise.broken());
+                promise.examples().forEach(example -> out.println("          " + example));
+            } else if (promise.tested() > 0) {
+                out.printf(Locale.ROOT, "kept    %-32s %,13d checked%n", promise.promise().label(), promise.tested());
+            }
+        }
+        for (Judged judged : checks) {
+            ObjectNode scope = describe(judged.check());
+            scope.remove(List.of("metric", "at_most"));
+            out.println((judged.passed() ? "passed  " : "FAILED  ") + judged.check().metric().label() + " "
+                    + text(judged.value()) + ", at most " + text(judged.check().atMost())
+                    + (scope.isEmpty() ? "" : " " + scope));
+        }
+        out.println(scenario + (passed() ? " passed" : promisesKept() ? " kept every promise, but FAILED a check" : " FAILED"));
+        out.println();
+        metrics.forEach((name, value) -> {
+            if (!value.isNaN()) {
+                out.println(name + " " + text(value));
+            }
+        });
+        out.flush();
+    }
+
+    public String json() {
+        ObjectNode root = ApiJson.MAPPER.createObjectNode();
+        root.put("scenario", scenario).put("passed", passed()).put("promises_kept", promisesKept());
+        ObjectNode figures = root.putObject("metrics");
+        metrics.forEach((name, value) -> figures.putRawValue(name, number(value)));
+        ArrayNode judged = root.putArray("checks");
+        for (Judged check : checks) {
+            judged.add(describe(check.check()).putRawValue("value", number(check.value())).put("passed", check.passed()));
+        }
+        ObjectNode kept = root.putObject("promises");
+        for (Verdict.Outcome promise : promises) {
+            ObjectNode node = kept.putObject(promise.promise().label());
+            node.put("checked", promise.tested()).put("broken", promise.broken());
+            promise.examples().forEach(node.putArray("examples")::add);
+        }
+        ArrayNode series = root.putArray("seconds");
+        for (Spread second : seconds) {
+            series.addObject()
+                    .put("writes", second.count())
+                    .putRawValue("ack_p50_ms", number(second.p50()))
+                    .putRawValue("ack_p99_ms", number(second.p99()))
+                    .putRawValue("ack_max_ms", number(second.max()));
+        }
+        return root.toPrettyString() + "\n";
+    }
+
+    private static ObjectNode describe(Scenario.Check check) {
+        ObjectNode node = ApiJson.MAPPER.valueToTree(check);
+        node.removeIf(value -> value.isNull() || (value.isBoolean() && !value.booleanValue()));
+        return node;
+    }
+
+    /** JSON has no infinity, but parsers read a number this large as one. */
+    private static RawValue number(double value) {
+        return new RawValue(Double.isNaN(value) ? "null" : Double.isInfinite(value) ? "1e999" : text(value));
+    }
+
+    private static String text(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.isNaN(value) ? "not measured" : "infinite";
+        }
+        return Math.abs(value) >= 1e5
+                ? Long.toString(Math.round(value))
+                : new java.math.BigDecimal(value, new java.math.MathContext(5))
+                        .stripTrailingZeros()
+                        .toPlainString();
+    }
+}

@@ -1,0 +1,279 @@
+package dev.shardlog.bench;
+
+import dev.shardlog.bench.load.Catalog;
+import dev.shardlog.bench.load.Follower;
+import dev.shardlog.bench.load.Generator;
+import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.load.Traffic;
+import dev.shardlog.bench.load.Workload;
+import dev.shardlog.bench.metrics.Cleanup;
+import dev.shardlog.bench.metrics.Clock;
+import dev.shardlog.bench.metrics.Gauges;
+import dev.shardlog.bench.metrics.Measures;
+import dev.shardlog.bench.metrics.Spread;
+import dev.shardlog.bench.metrics.Waits;
+import dev.shardlog.bench.nodes.Nodes;
+import dev.shardlog.bench.scenario.Metric;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Faults;
+import dev.shardlog.bench.timeline.Switches;
+import dev.shardlog.bench.timeline.Timeline;
+import dev.shardlog.bench.verdict.Auditor;
+import dev.shardlog.bench.verdict.History;
+import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.Verdict;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.ShardList;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One scenario on one cluster: preload, load and timeline, then the verdict and the metrics. */
+public final class Run {
+    private static final double MOST_LATE_MS = 50;
+    private static final double SETTLE_S = 60;
+    private static final double MOST_READ_BACK_BYTES = 30e9;
+    private static final int COPIES = 3;
+
+    /**
+     * How to run.
+     *
+     * @param randomFaults whether to draw faults and switches from the seed, beside the timeline
+     * @param awaitCleanup whether to stay for up to 30 s after the load, to measure cleanup even if no check asks
+     */
+    public record Options(boolean randomFaults, boolean awaitCleanup) {}
+
+    private final Site site;
+    private final Options options;
+    private final Stage stage;
+    private final Traffic traffic;
+    private final boolean indexed;
+    private final Auditor auditor;
+    private final Switches switches;
+    private final Gauges gauges;
+    private final Queries queries;
+    private final Timeline timeline;
+    private final Follower checker;
+    private final List<Follower> followers = new ArrayList<>();
+
+    private Run(Site site, Options options, Stage stage, Traffic traffic, boolean indexed, ShardList first) {
+        this.site = site;
+        this.options = options;
+        this.stage = stage;
+        this.traffic = traffic;
+        this.indexed = indexed;
+        auditor = new Auditor(stage, indexed, site.nodes().isEmpty());
+        switches = new Switches(stage, first);
+        gauges = new Gauges(stage, traffic, () -> site.nodes().map(Nodes::residentBytes).orElse(Map.of()));
+        queries = new Queries(stage, traffic);
+        timeline = new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
+        checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of()), auditor);
+    }
+
+    /** The index that a run writes. On a cluster that others may use, each run has a new one. */
+    public static String indexFor(Site site) {
+        return site.nodes().isPresent() ? "products" : "bench-" + Long.toString(System.currentTimeMillis(), 36);
+    }
+
+    public static Report execute(Scenario scenario, Catalog catalog, Site site, Options options, Consumer<String> say)
+            throws InterruptedException {
+        HttpApi api = site.api();
+        Status status = Calls.insist(api::status);
+        boolean indexed = status.nodes().stream().anyMatch(node -> node.role().equals(Role.INDEXER.label()));
+        Set<String> backends = new HashSet<>(status.backends().keySet());
+        backends.addAll(List.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS));
+        Preflight.check(scenario, status.shards(), backends, indexed, site.nodes().isPresent());
+        Workload workload = new Workload(scenario, catalog, indexFor(site), status.shards());
+        History history = new History(tails(api), new Verdict());
+        Clock clock = new Clock();
+        Consumer<String> timed = text ->
+                say.accept(clock.nowS() < 0 ? " ".repeat(10) + text : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
+        try (Crew crew = new Crew()) {
+            Stage stage = new Stage(scenario, workload, api, history, clock, crew, timed);
+            try (Traffic traffic = new Traffic(stage, site::connect)) {
+                Run run = new Run(site, options, stage, traffic, indexed, Calls.insist(api::chains));
+                try {
+                    return run.run();
+                } finally {
+                    run.unregister();
+                }
+            }
+        }
+    }
+
+    private Report run() throws InterruptedException {
+        Scenario scenario = stage.scenario();
+        Generator generator = new Generator(stage, traffic);
+        boolean live = prepare(generator);
+
+        stage.clock().start();
+        gauges.sampleClients();
+        List<Thread> load = new ArrayList<>(generator.start());
+        stage.crew().start(switches::watch);
+        stage.crew().start(gauges::watch);
+        stage.crew().start(this::narrate);
+        List<Thread> asking = indexed ? queries.start() : List.of();
+        load.addAll(timeline.start(options.randomFaults()));
+        Crew.join(load);
+        stage.clock().sleepUntil(scenario.durationS());
+        Crew.join(asking);
+        traffic.drain();
+        gauges.sampleClients();
+
+        stage.say().accept("checking " + String.format(Locale.ROOT, "%,d", traffic.writes()) + " writes");
+        switches.judge(SETTLE_S);
+        if (!live) {
+            checker.start();
+        }
+        double releasedS = readToTheEnd();
+        auditor.close();
+        double uncollected = options.awaitCleanup() || isChecked(Metric.UNCOLLECTED_FRACTION)
+                ? uncollected(live ? scenario.durationS() : releasedS)
+                : Double.NaN;
+        site.nodes().ifPresent(nodes -> nodes.judge(stage.verdict()));
+        return report(generator, uncollected);
+    }
+
+    /** Returns whether the checker follows the log live. */
+    private boolean prepare(Generator generator) throws InterruptedException {
+        Scenario scenario = stage.scenario();
+        if (indexed) {
+            String mappings = "{\"mappings\": " + stage.workload().catalog().mappings() + "}";
+            Calls.await(stage.api().call("PUT", "/" + stage.index(), mappings));
+        }
+        checker.register();
+        // With no reader during the load, the servers' CPU is that of the log alone.
+        double room = site.nodes().map(nodes -> nodes.freeBytes() / 2.0).orElse(0.0);
+        boolean live = indexed
+                || options.randomFaults()
+                || !scenario.consumers().isEmpty()
+                || isChecked(Metric.UNCOLLECTED_FRACTION)
+                || stage.workload().expectedBytes() * COPIES > Math.min(room, MOST_READ_BACK_BYTES);
+        if (live) {
+            checker.start();
+        }
+        for (Scenario.Reader spec : scenario.consumers()) {
+            Follower follower = new Follower(stage, spec, Follower.Audit.NONE);
+            followers.add(follower);
+            if (spec.joinsAtS() == 0) {
+                follower.register();
+                follower.start();
+            } else {
+                stage.crew().start(() -> {
+                    stage.clock().sleepUntil(spec.joinsAtS());
+                    follower.register();
+                    follower.start();
+                });
+            }
+        }
+        long loaded = generator.preload();
+        if (indexed) {
+            Calls.insist(() -> stage.api().refresh(stage.index()));
+        }
+        stage.say().accept(String.format(
+                Locale.ROOT, "loaded %,d documents; the log is checked %s the load", loaded, live ? "during" : "after"));
+        return live;
+    }
+
+    /** Returns when every consumer had passed the whole log. */
+    private double readToTheEnd() throws InterruptedException {
+        // An abandoned write may still land, so the tails count only once they stand still.
+        long[] tails = tails(stage.api());
+        for (int round = 0; round < 10 && site.nodes().isPresent(); round++) {
+            long[] before = tails;
+            Thread.sleep(Duration.ofMillis(300));
+            tails = tails(stage.api());
+            if (Arrays.equals(before, tails)) {
+                break;
+            }
+        }
+        checker.finish(tails);
+        for (Follower follower : followers) {
+            follower.finish(tails);
+        }
+        return stage.clock().nowS();
+    }
+
+    private double uncollected(double releasedS) throws InterruptedException {
+        if (site.nodes().isEmpty()) {
+            return Double.NaN;
+        }
+        double retentionS = Site.optionsOf(stage.scenario()).retentionPeriod().toMillis() / 1e3;
+        return Cleanup.uncollectedFraction(stage, traffic.bytes(), retentionS, releasedS);
+    }
+
+    private Report report(Generator generator, double uncollected) {
+        List<Follower.CatchUp> catchUps =
+                followers.stream().flatMap(follower -> follower.catchUps().stream()).toList();
+        Measures measures =
+                new Measures(stage, queries, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
+        Map<String, Double> metrics = measures.all();
+        Spread late = Spread.of(List.of(generator.lateness()), 0, Double.POSITIVE_INFINITY);
+        stage.verdict().tested(Promise.GENERATOR_KEEPS_TIME, late.count());
+        if (late.p99() > MOST_LATE_MS) {
+            stage.verdict().broken(Promise.GENERATOR_KEEPS_TIME, "it ran " + late.p99() + " ms late at p99");
+        }
+        if (!queries.firstFailure().isEmpty()) {
+            stage.say().accept("the first query to fail: " + queries.firstFailure());
+        }
+        List<Waits> waits = stage.history().waits(Set.of());
+        return new Report(
+                stage.scenario().name(),
+                stage.verdict().outcomes(),
+                stage.scenario().checks().stream()
+                        .map(check -> new Report.Judged(check, measures.of(check)))
+                        .toList(),
+                metrics,
+                IntStream.range(0, (int) Math.ceil(stage.scenario().durationS()))
+                        .parallel()
+                        .mapToObj(second -> Spread.of(waits, second, second + 1))
+                        .toList(),
+                switches.orders());
+    }
+
+    /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */
+    private void narrate() throws InterruptedException {
+        Set<Promise> told = EnumSet.noneOf(Promise.class);
+        for (int endS = 10; endS < stage.scenario().durationS(); endS += 10) {
+            stage.clock().sleepUntil(endS);
+            Spread recent = Spread.of(stage.history().waits(Set.of()), endS - 2, endS - 1);
+            stage.say().accept(String.format(
+                    Locale.ROOT, "%,d writes/s acknowledged, p50 %.1f ms, p99 %.1f ms", recent.count(), recent.p50(), recent.p99()));
+            stage.verdict().outcomes().stream()
+                    .filter(outcome -> !outcome.examples().isEmpty() && told.add(outcome.promise()))
+                    .forEach(outcome -> stage.say().accept("BROKEN: " + outcome.examples().getFirst()));
+        }
+    }
+
+    /** A consumer left on a cluster that lives on would hold back its cleanup for ever. */
+    private void unregister() {
+        if (site.nodes().isEmpty()) {
+            Stream.concat(Stream.of(checker), followers.stream()).forEach(Follower::unregister);
+        }
+    }
+
+    private boolean isChecked(Metric metric) {
+        return stage.scenario().checks().stream().anyMatch(check -> check.metric() == metric);
+    }
+
+    private static long[] tails(HttpApi api) throws InterruptedException {
+        return Calls.insist(() -> api.shards().thenApply(list -> list.shards().stream()
+                .mapToLong(shard -> Optional.ofNullable(shard.tail())
+                        .orElseThrow(() -> Failure.retryable("shard " + shard.shard() + " has no writer")))
+                .toArray()));
+    }
+}

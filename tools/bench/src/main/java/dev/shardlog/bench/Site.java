@@ -1,0 +1,138 @@
+package dev.shardlog.bench;
+
+import dev.shardlog.bench.nodes.Folders;
+import dev.shardlog.bench.nodes.Nodes;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Faults;
+import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster that a run drives: one that it has started and will remove, or one that runs already. */
+public final class Site implements AutoCloseable {
+    private static final int FIRST_PORT = 9400;
+    private static final int PORT_STEP = 400;
+    private static final int PORT_TRIES = 20;
+
+    private final List<URI> urls;
+    private final String token;
+    private final @Nullable Nodes nodes;
+    private final HttpApi api;
+    private final Runnable cleanUp;
+    private final Thread onInterrupt;
+
+    private Site(List<URI> urls, String token, @Nullable Nodes nodes, Runnable cleanUp) {
+        this.urls = urls;
+        this.token = token;
+        this.nodes = nodes;
+        this.api = new HttpApi(urls, token);
+        this.cleanUp = cleanUp;
+        this.onInterrupt = new Thread(cleanUp);
+        Runtime.getRuntime().addShutdownHook(onInterrupt);
+    }
+
+    public static Site running(List<URI> urls, String token) {
+        return new Site(urls, token, null, () -> {});
+    }
+
+    /**
+     * Starts the scenario's cluster. Its data is deleted at the end, or on Ctrl-C.
+     *
+     * @param dir where it lives, and leaves its logs; null for a folder of its own, of which nothing is left
+     * @param port its first port; null for a free range
+     * @param randomFaults whether faults will come that the timeline does not list
+     */
+    public static Site start(Scenario scenario, @Nullable Path dir, @Nullable Integer port, boolean randomFaults)
+            throws IOException, InterruptedException {
+        ClusterOptions options = optionsOf(scenario)
+                .with(Map.of("allow_faults", randomFaults || scenario.timeline().stream().anyMatch(Faults::needsHelp)));
+        Preflight.check(scenario, options);
+        if (dir != null && LocalCluster.exists(dir)) {
+            throw Failure.conflict(dir + " holds a cluster already; name another folder, or use it with --url");
+        }
+        // Not the system's temporary folder, which may be in memory, where an fsync costs nothing.
+        Path folder = dir == null ? Files.createTempDirectory(Path.of("").toAbsolutePath(), ".shardlog-run-") : dir;
+        Runnable removeFolder = dir == null ? () -> Folders.delete(folder) : () -> {};
+        Nodes nodes;
+        try {
+            boolean chosen = port != null || scenario.cluster().containsKey("port");
+            LocalCluster cluster = chosen
+                    ? create(folder, options, Objects.requireNonNullElse(port, options.port()))
+                    : createOnFreePorts(folder, options);
+            nodes = new Nodes(cluster, folder, scenario.objectStore());
+        } catch (IOException | RuntimeException failed) {
+            removeFolder.run();
+            throw failed;
+        }
+        Site site = new Site(nodes.manifest().urls(), nodes.manifest().token(), nodes, () -> {
+            nodes.close();
+            removeFolder.run();
+        });
+        try {
+            nodes.up();
+            return site;
+        } catch (IOException | InterruptedException | RuntimeException failed) {
+            site.close();
+            throw failed;
+        }
+    }
+
+    public static ClusterOptions optionsOf(Scenario scenario) {
+        try {
+            return ClusterOptions.DEFAULT.with(scenario.cluster());
+        } catch (Failure wrong) {
+            throw Failure.invalid("cluster: " + wrong.getMessage());
+        }
+    }
+
+    public HttpApi api() {
+        return api;
+    }
+
+    public ShardlogClient connect() {
+        return ShardlogClient.connect(urls, token);
+    }
+
+    /** The processes, if this run started them. No others are ever signalled. */
+    public Optional<Nodes> nodes() {
+        return Optional.ofNullable(nodes);
+    }
+
+    @Override
+    public void close() {
+        api.close();
+        cleanUp.run();
+        try {
+            Runtime.getRuntime().removeShutdownHook(onInterrupt);
+        } catch (IllegalStateException exiting) {
+            // Ctrl-C has the hook running already.
+        }
+    }
+
+    private static LocalCluster createOnFreePorts(Path folder, ClusterOptions options) throws IOException {
+        for (int tried = 0; ; tried++) {
+            try {
+                return create(folder, options, FIRST_PORT + tried * PORT_STEP);
+            } catch (Failure failure) {
+                if (failure.kind() != Failure.Kind.CONFLICT || tried == PORT_TRIES) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private static LocalCluster create(Path folder, ClusterOptions options, int port) throws IOException {
+        return LocalCluster.create(folder, options.with(Map.of("port", port)), LocalCluster.Lifetime.THIS_PROCESS);
+    }
+}

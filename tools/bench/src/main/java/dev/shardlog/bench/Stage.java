@@ -1,0 +1,43 @@
+package dev.shardlog.bench;
+
+import dev.shardlog.bench.load.Workload;
+import dev.shardlog.bench.metrics.Clock;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.verdict.Hashes;
+import dev.shardlog.bench.verdict.History;
+import dev.shardlog.bench.verdict.Verdict;
+import dev.shardlog.client.api.HttpApi;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * What the parts of one run share.
+ *
+ * @param say tells the person who is watching what has just happened
+ */
+public record Stage(
+        Scenario scenario,
+        Workload workload,
+        HttpApi api,
+        History history,
+        Clock clock,
+        Crew crew,
+        Consumer<String> say) {
+
+    public Verdict verdict() {
+        return history.verdict();
+    }
+
+    public int shards() {
+        return history.shards();
+    }
+
+    public String index() {
+        return workload.index();
+    }
+
+    /** Each part draws from a stream of its own, so that its choices follow from the seed alone. */
+    public SplittableRandom random(String part) {
+        return new SplittableRandom(Hashes.mix(scenario.seed(), part.hashCode()));
+    }
+}

@@ -1,0 +1,165 @@
+package dev.shardlog.bench.load;
+
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.metrics.Waits;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The open-loop load. Each lane is a thread with a client of its own and a share of the producers. It makes a batch
+ * before that falls due, sleeps until then, and hands it over without waiting for the cluster.
+ */
+public final class Generator {
+    private static final double WRITES_PER_S_PER_LANE = 150_000;
+    private static final int PRELOAD_BATCH_WRITES = 500;
+    private static final int PRELOAD_BATCHES_IN_FLIGHT = 16;
+
+    private final Stage stage;
+    private final Traffic traffic;
+    private final Waits lateness = new Waits();
+    private final List<List<Flow>> lanes = new ArrayList<>();
+
+    /** One lane's producers of one group, whose batches together are one Poisson process. */
+    private final class Flow {
+        final Scenario.Producers group;
+        final ShardlogClient client;
+        final RandomGenerator random;
+        final Weighted mix;
+        final Sender[] senders;
+        final double[] diesAtS;
+        double dueS;
+
+        Flow(Scenario.Producers group, int count, ShardlogClient client, RandomGenerator random) {
+            this.group = group;
+            this.client = client;
+            this.random = random;
+            this.mix = Workload.mix(group);
+            this.senders = new Sender[count];
+            this.diesAtS = new double[count];
+            for (int producer = 0; producer < count; producer++) {
+                beBorn(producer);
+            }
+            drawDue();
+        }
+
+        void send() throws InterruptedException {
+            int producer = random.nextInt(senders.length);
+            if (dueS >= diesAtS[producer]) {
+                senders[producer].retire(random.nextDouble() < group.crashFraction());
+                beBorn(producer);
+            }
+            List<Workload.Drawn> writes = new ArrayList<>(group.batch());
+            for (int i = 0; i < group.batch(); i++) {
+                writes.add(stage.workload().draw(mix, dueS, random));
+            }
+            Batch batch = new Batch(writes, dueS);
+            stage.clock().sleepUntil(dueS);
+            lateness.record(dueS, stage.clock().nowS() - dueS, 1);
+            senders[producer].send(batch);
+            drawDue();
+        }
+
+        private void beBorn(int producer) {
+            senders[producer] = traffic.newSender(client, group);
+            diesAtS[producer] = group.meanLifeS() == 0
+                    ? Double.POSITIVE_INFINITY
+                    : dueS + group.meanLifeS() * random.nextExponential();
+        }
+
+        private void drawDue() {
+            double batchesPerWrite = group.share() * senders.length / group.count() / group.batch();
+            dueS = stage.scenario().rate().next(dueS, stage.scenario().durationS(), batchesPerWrite, random);
+        }
+    }
+
+    public Generator(Stage stage, Traffic traffic) {
+        this.stage = stage;
+        this.traffic = traffic;
+        int laneCount = Math.clamp(
+                (long) Math.ceil(stage.scenario().rate().peak() / WRITES_PER_S_PER_LANE),
+                1,
+                stage.scenario().producers().stream()
+                        .mapToInt(Scenario.Producers::count)
+                        .sum());
+        int dealt = 0;
+        int[][] counts = new int[stage.scenario().producers().size()][laneCount];
+        for (int group = 0; group < counts.length; group++) {
+            for (int i = 0; i < stage.scenario().producers().get(group).count(); i++) {
+                counts[group][dealt++ % laneCount]++;
+            }
+        }
+        for (int lane = 0; lane < laneCount; lane++) {
+            ShardlogClient client = traffic.newClient();
+            List<Flow> flows = new ArrayList<>();
+            for (int group = 0; group < counts.length; group++) {
+                if (counts[group][lane] > 0) {
+                    RandomGenerator random = stage.random("lane " + lane + " group " + group);
+                    flows.add(new Flow(stage.scenario().producers().get(group), counts[group][lane], client, random));
+                }
+            }
+            lanes.add(flows);
+        }
+    }
+
+    /** Upserts the keys that exist before time 0, as fast as the cluster takes them, and returns how many. */
+    public long preload() throws InterruptedException {
+        Workload workload = stage.workload();
+        RandomGenerator random = stage.random("preload");
+        Sender sender = traffic.errands();
+        Deque<Batch> inFlight = new ArrayDeque<>();
+        List<Workload.Drawn> writes = new ArrayList<>();
+        long total = IntStream.range(0, stage.shards())
+                .mapToLong(workload::preloaded)
+                .sum();
+        long made = 0;
+        for (int rank = 0; made < total; rank++) {
+            for (int shard = 0; shard < stage.shards(); shard++) {
+                if (rank < workload.preloaded(shard)) {
+                    writes.add(workload.write(Op.UPSERT, shard, rank, random));
+                    made++;
+                    if (writes.size() == PRELOAD_BATCH_WRITES || made == total) {
+                        inFlight.add(new Batch(List.copyOf(writes), Batch.UNTIMED));
+                        sender.send(inFlight.getLast());
+                        writes.clear();
+                    }
+                }
+            }
+            while (inFlight.size() > (made == total ? 0 : PRELOAD_BATCHES_IN_FLIGHT)) {
+                if (!inFlight.removeFirst().await(Traffic.PATIENCE)) {
+                    throw Failure.unknown("the cluster stopped taking the preload");
+                }
+            }
+        }
+        return total;
+    }
+
+    public List<Thread> start() {
+        List<Thread> threads = new ArrayList<>();
+        for (List<Flow> flows : lanes) {
+            threads.add(stage.crew().startTimed("generator-" + threads.size(), () -> run(flows)));
+        }
+        return threads;
+    }
+
+    /** How long after its time each batch was handed over. */
+    public Waits lateness() {
+        return lateness;
+    }
+
+    private static void run(List<Flow> flows) throws InterruptedException {
+        Comparator<Flow> byDue = Comparator.comparingDouble(flow -> flow.dueS);
+        for (Flow next = Collections.min(flows, byDue); Double.isFinite(next.dueS); next = Collections.min(flows, byDue)) {
+            next.send();
+        }
+    }
+}

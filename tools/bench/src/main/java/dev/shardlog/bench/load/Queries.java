@@ -1,0 +1,195 @@
+package dev.shardlog.bench.load;
+
+import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.metrics.Waits;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.verdict.Document;
+import dev.shardlog.bench.verdict.Replay;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Open-loop gets and searches, and the probes that time how soon a search finds a write. */
+public final class Queries {
+    private static final int MOST_IN_FLIGHT = 2_000;
+    private static final double PROBES_PER_S = 20;
+    private static final double PROBE_POLL_S = 0.05;
+    private static final int PROBES_PER_POLL = 2_000;
+    private static final double PROBE_PATIENCE_S = 60;
+
+    private record Probe(int shard, double dueS) {}
+
+    private final Stage stage;
+    private final Traffic traffic;
+    private final Waits waits = new Waits();
+    private final List<Waits> visible;
+    private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
+    /** The probes that no search has found yet, by number. */
+    private final NavigableMap<Long, Probe> unseen = new java.util.concurrent.ConcurrentSkipListMap<>();
+
+    private volatile String firstFailure = "";
+
+    public Queries(Stage stage, Traffic traffic) {
+        this.stage = stage;
+        this.traffic = traffic;
+        this.visible = Stream.generate(Waits::new).limit(stage.shards()).toList();
+    }
+
+    /** The threads end once the load has, and its queries have been answered or have failed. */
+    public List<Thread> start() {
+        Thread prober = stage.crew().startTimed("probes", this::sendProbes);
+        Thread finder = stage.crew().start(() -> findProbes(prober));
+        Scenario.Queries spec = stage.scenario().queries();
+        return spec == null
+                ? List.of(prober, finder)
+                : List.of(prober, finder, stage.crew().startTimed("queries", () -> ask(spec)));
+    }
+
+    /** A query that failed has an infinite wait. */
+    public Waits waits() {
+        return waits;
+    }
+
+    /** How long each probe took to be found, for each shard that is not spared. */
+    public List<Waits> visible(Set<Integer> spared) {
+        return IntStream.range(0, visible.size())
+                .filter(shard -> !spared.contains(shard))
+                .mapToObj(visible::get)
+                .toList();
+    }
+
+    /** Why the first query that failed did, or empty. */
+    public String firstFailure() {
+        return firstFailure;
+    }
+
+    private void ask(Scenario.Queries spec) throws InterruptedException {
+        SplittableRandom random = stage.random("queries");
+        Scenario.QueryMix mix = spec.mix();
+        Weighted kinds = new Weighted(DoubleStream.of(mix.get(), mix.readOwnWrite(), mix.filter(), mix.text()));
+        Catalog catalog = stage.workload().catalog();
+        double endS = stage.scenario().durationS();
+        for (double nextS = spec.rate().next(0, endS, 1, random);
+                nextS < endS;
+                nextS = spec.rate().next(nextS, endS, 1, random)) {
+            double dueS = nextS;
+            Workload.Drawn write = stage.workload().draw(Op.SET, dueS, random);
+            int kind = kinds.draw(random);
+            String search = kind == 2 ? filter(catalog, random) : text(catalog.words(random));
+            stage.clock().sleepUntil(dueS);
+            if (!room.tryAcquire()) {
+                fail(dueS, MOST_IN_FLIGHT + " queries were unanswered");
+                continue;
+            }
+            stage.crew().start(() -> {
+                try {
+                    double fromS = kind == 1 ? writeOwn(write, dueS) : dueS;
+                    if (kind <= 1) {
+                        get(write);
+                    } else {
+                        Calls.await(stage.api().search(stage.index(), search));
+                    }
+                    waits.record(dueS, stage.clock().nowS() - fromS, 1);
+                } catch (Failure failure) {
+                    fail(dueS, failure.getMessage());
+                } finally {
+                    room.release();
+                }
+            });
+        }
+        room.acquire(MOST_IN_FLIGHT);
+    }
+
+    /** Returns when the write was acknowledged, which is when its get falls due. */
+    private double writeOwn(Workload.Drawn write, double dueS) throws InterruptedException {
+        Batch batch = new Batch(List.of(write), dueS);
+        traffic.errands().send(batch);
+        if (!batch.await(Traffic.PATIENCE)) {
+            throw Failure.unknown("the write to be read back was not acknowledged");
+        }
+        return stage.clock().nowS();
+    }
+
+    private void get(Workload.Drawn key) throws InterruptedException {
+        Replay replay = stage.history().of(key.shard()).replay();
+        Replay.Get get = replay.calling(key.write().id());
+        try {
+            Optional<JsonNode> answer = Calls.await(stage.api().get(stage.index(), key.write().id()));
+            replay.returned(get, answer.map(Document::fingerprintOfHit).orElse(Document.ABSENT));
+        } catch (Failure failure) {
+            replay.failed(get);
+            throw failure;
+        }
+    }
+
+    private void fail(double dueS, String cause) {
+        waits.record(dueS, Double.POSITIVE_INFINITY, 1);
+        if (firstFailure.isEmpty()) {
+            firstFailure = cause;
+        }
+    }
+
+    private static String filter(Catalog catalog, RandomGenerator random) {
+        int lowest = random.nextInt(1, 400);
+        return "{\"size\": 20, \"query\": {\"bool\": {\"filter\": [" + catalog.inCategory(random)
+                + ", {\"range\": {\"price\": {\"gte\": " + lowest + ", \"lt\": " + (lowest + 100)
+                + "}}}, {\"range\": {\"stock\": {\"gt\": 0}}}]}}}";
+    }
+
+    private static String text(String words) {
+        return "{\"size\": 20, \"query\": {\"match\": {\"title\": " + ApiJson.MAPPER.writeValueAsString(words) + "}}}";
+    }
+
+    private void sendProbes() throws InterruptedException {
+        for (long number = 0; number < stage.scenario().durationS() * PROBES_PER_S; number++) {
+            double dueS = number / PROBES_PER_S;
+            Write write = Write.upsert(stage.index(), "probe-" + number, "{\"probe\":" + number + "}");
+            stage.clock().sleepUntil(dueS);
+            unseen.put(number, new Probe(write.shard(stage.shards()), dueS));
+            traffic.errands().send(new Batch(List.of(new Workload.Drawn(write.shard(stage.shards()), write)), dueS));
+        }
+    }
+
+    /** One search at a time looks for all the unseen probes, so that probing adds little load. */
+    private void findProbes(Thread prober) throws InterruptedException {
+        double giveUpS = stage.scenario().durationS() + PROBE_PATIENCE_S;
+        while ((prober.isAlive() || !unseen.isEmpty()) && stage.clock().nowS() < giveUpS) {
+            double startS = stage.clock().nowS();
+            Map.Entry<Long, Probe> oldest = unseen.firstEntry();
+            if (oldest != null) {
+                String search = "{\"size\": " + PROBES_PER_POLL + ", \"query\": {\"range\": {\"probe\": {\"gte\": "
+                        + oldest.getKey() + ", \"lt\": " + (oldest.getKey() + PROBES_PER_POLL) + "}}}}";
+                Calls.attempt(stage.api().search(stage.index(), search)).ifPresent(this::found);
+            }
+            stage.clock().sleepUntil(startS + PROBE_POLL_S);
+        }
+        unseen.values().forEach(probe -> seen(probe, Double.POSITIVE_INFINITY));
+    }
+
+    private void found(JsonNode answer) {
+        for (JsonNode hit : answer.path("hits").path("hits")) {
+            Probe probe = unseen.remove(hit.path("_source").path("probe").asLong(-1));
+            if (probe != null) {
+                seen(probe, stage.clock().nowS());
+            }
+        }
+    }
+
+    private void seen(Probe probe, double atS) {
+        visible.get(probe.shard()).record(probe.dueS(), atS - probe.dueS(), 1);
+    }
+}

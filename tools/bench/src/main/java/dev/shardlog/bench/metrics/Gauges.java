@@ -1,0 +1,109 @@
+package dev.shardlog.bench.metrics;
+
+import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.load.Traffic;
+import dev.shardlog.client.api.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Samples what the nodes and the clients count, twice a second. */
+public final class Gauges {
+    private static final double PERIOD_S = 0.5;
+
+    private final Stage stage;
+    private final Traffic traffic;
+    private final Map<String, Counter> cpuMicros = new java.util.concurrent.ConcurrentSkipListMap<>();
+    private final Map<String, Long> peakResidentBytes = new java.util.concurrent.ConcurrentSkipListMap<>();
+    private final Counter ownCpuMicros = new Counter();
+    private final Counter puts = new Counter();
+    private final Counter gets = new Counter();
+    private final Counter attempts = new Counter();
+    private final Counter writes = new Counter();
+    private final Supplier<Map<String, Long>> residentBytes;
+
+    /** {@code residentBytes} gives the memory in use by role, where that can be known. */
+    public Gauges(Stage stage, Traffic traffic, Supplier<Map<String, Long>> residentBytes) {
+        this.stage = stage;
+        this.traffic = traffic;
+        this.residentBytes = residentBytes;
+    }
+
+    public void watch() throws InterruptedException {
+        while (true) {
+            sample();
+            stage.clock().sleepUntil(stage.clock().nowS() + PERIOD_S);
+        }
+    }
+
+    public void sampleClients() {
+        double nowS = stage.clock().nowS();
+        attempts.sample(nowS, Map.of("", traffic.attempts()));
+        writes.sample(nowS, Map.of("", traffic.writes()));
+        ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .ifPresent(used -> ownCpuMicros.sample(nowS, Map.of("", used.toNanos() / 1000)));
+    }
+
+    private void sample() throws InterruptedException {
+        sampleClients();
+        Map<String, Long> resident = residentBytes.get();
+        resident.forEach((role, bytes) -> peakResidentBytes.merge(role, bytes, Math::max));
+        if (!resident.isEmpty()) {
+            peakResidentBytes.merge("all", resident.values().stream().reduce(0L, Long::sum), Math::max);
+        }
+        double askedS = stage.clock().nowS();
+        Calls.attempt(stage.api().status()).ifPresent(status -> {
+            status.nodes().stream()
+                    .collect(Collectors.groupingBy(Status.NodeView::role))
+                    .forEach((role, nodes) -> cpuMicros
+                            .computeIfAbsent(role, absent -> new Counter())
+                            .sample(askedS, figures(nodes, "cpu_micros")));
+            Map<String, Long> putsAndLists = figures(status.nodes(), "object_puts");
+            figures(status.nodes(), "object_lists").forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
+            puts.sample(askedS, putsAndLists);
+            gets.sample(askedS, figures(status.nodes(), "object_gets"));
+        });
+    }
+
+    /** One figure of each node that reports it, by the node's name. */
+    public static Map<String, Long> figures(List<Status.NodeView> nodes, String figure) {
+        Map<String, Long> found = new HashMap<>();
+        nodes.forEach(node -> Optional.ofNullable(node.figures().get(figure))
+                .ifPresent(value -> found.put(node.name(), value)));
+        return found;
+    }
+
+    /** CPU seconds by role. */
+    Map<String, Double> coreSeconds(double fromS, double toS) {
+        Map<String, Double> seconds = new TreeMap<>();
+        cpuMicros.forEach((role, counter) -> seconds.put(role, counter.between(fromS, toS) / 1e6));
+        return seconds;
+    }
+
+    double ownCoreSeconds(double fromS, double toS) {
+        return ownCpuMicros.between(fromS, toS) / 1e6;
+    }
+
+    Map<String, Long> peakResidentBytes() {
+        return peakResidentBytes;
+    }
+
+    double puts(double fromS, double toS) {
+        return puts.between(fromS, toS);
+    }
+
+    double gets(double fromS, double toS) {
+        return gets.between(fromS, toS);
+    }
+
+    double attemptsPerWrite(double fromS, double toS) {
+        return attempts.between(fromS, toS) / writes.between(fromS, toS);
+    }
+}

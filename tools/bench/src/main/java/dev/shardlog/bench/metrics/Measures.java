@@ -1,0 +1,211 @@
+package dev.shardlog.bench.metrics;
+
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.load.Follower;
+import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.scenario.Event;
+import dev.shardlog.bench.scenario.Metric;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Hit;
+import dev.shardlog.bench.timeline.Switches;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** Works out the metrics of a finished run. NaN means that there was nothing to measure. */
+public record Measures(
+        Stage stage,
+        Queries queries,
+        Switches switches,
+        List<Hit> hits,
+        List<Follower.CatchUp> catchUps,
+        Gauges gauges,
+        Waits lateness,
+        double uncollectedFraction) {
+
+    private static final double BEFORE_SEAL_S = 1;
+    private static final double AFTER_SEAL_S = 2;
+    private static final double FOR_EVER = Double.POSITIVE_INFINITY;
+
+    /** What a metric is taken over. */
+    private record Scope(double fromS, double toS, Optional<String> event, Set<Integer> spared) {
+        static final Scope WHOLE = new Scope(0, FOR_EVER, Optional.empty(), Set.of());
+
+        boolean holds(String id, double atS) {
+            return event.map(id::equals).orElse(true) && atS >= fromS && atS < toS;
+        }
+    }
+
+    public double of(Scenario.Check check) {
+        Optional<String> event = Optional.ofNullable(check.event());
+        double eventFromS = 0;
+        double eventToS = FOR_EVER;
+        for (Switches.Order order : switches.orders()) {
+            if (order.id().equals(check.event())) {
+                eventFromS = order.orderedS() - BEFORE_SEAL_S;
+                eventToS = order.doneS() + AFTER_SEAL_S;
+            }
+        }
+        for (Hit hit : hits) {
+            if (hit.id().equals(check.event())) {
+                eventFromS = hit.fromS();
+                eventToS = hit.toS() + hit.recoverS();
+            }
+        }
+        double fromS = Objects.requireNonNullElse(check.fromS(), eventFromS);
+        double toS = Objects.requireNonNullElse(check.toS(), eventToS);
+        Set<Integer> spared = hits.stream()
+                .filter(hit -> check.spareFaulted() && hit.overlaps(fromS, toS))
+                .flatMap(hit -> hit.shards().stream())
+                .collect(Collectors.toSet());
+        return of(check.metric(), new Scope(fromS, toS, event, spared));
+    }
+
+    /** Every metric of the whole run, then the figures that help to read them, by name. */
+    public Map<String, Double> all() {
+        Map<String, Double> all = new LinkedHashMap<>();
+        double loadS = stage.scenario().durationS();
+        double peakAtS = stage.scenario().rate().peakAtS();
+        double fullS = peakAtS < loadS ? Math.max(0, peakAtS) : 0;
+        Spread full = Spread.of(stage.history().waits(Set.of()), fullS, loadS);
+        Map<String, Double> coreSeconds = gauges.coreSeconds(fullS, loadS);
+        double allCoreSeconds = sum(coreSeconds);
+        coreSeconds.forEach((role, seconds) -> all.put("cpu_cores." + role, seconds / (loadS - fullS)));
+        all.put("cpu_cores.all", allCoreSeconds / (loadS - fullS));
+        all.put("generator_cpu_cores", gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS));
+        gauges.peakResidentBytes().forEach((role, bytes) -> all.put("peak_resident_mb." + role, bytes / 1e6));
+        all.put("generator_late_p99_ms", Spread.of(List.of(lateness), 0, FOR_EVER).p99());
+        all.put("full_rate_writes_per_s", (double) (full.count() - full.unfinished()) / (loadS - fullS));
+        all.put("full_rate_writes_per_core_s", (double) (full.count() - full.unfinished()) / allCoreSeconds);
+        all.put("full_rate_ack_p50_ms", full.p50());
+        all.put("full_rate_ack_p99_ms", full.p99());
+        all.put("faults", (double) hits.size());
+        all.put("switches", (double) switches.orders().size());
+        Spread acks = acks(Scope.WHOLE);
+        all.put("writes", (double) acks.count());
+        for (Metric metric : Metric.values()) {
+            all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
+        }
+        steady(fullS, loadS).forEach((backend, ms) -> all.put("steady_worst_shard_p99_ms." + backend, ms));
+        for (Event event : stage.scenario().timeline()) {
+            Scope own = new Scope(0, FOR_EVER, Optional.of(event.id()), Set.of());
+            List<Metric> metrics = event instanceof Event.Switch
+                    ? List.of(Metric.SWITCH_S, Metric.JOIN_WORST_SHARD_P99_MS)
+                    : List.of(Metric.RECOVER_S);
+            metrics.forEach(metric -> all.put(metric.label() + "." + event.id(), of(metric, own)));
+        }
+        return all;
+    }
+
+    private double of(Metric metric, Scope scope) {
+        return of(metric, scope, () -> acks(scope));
+    }
+
+    private double of(Metric metric, Scope scope, Supplier<Spread> acks) {
+        double fromS = Math.max(0, scope.fromS());
+        double toS = Math.min(scope.toS(), stage.scenario().durationS());
+        return switch (metric) {
+            case JOIN_WORST_SHARD_P99_MS -> join(scope);
+            case ACK_P50_MS -> acks.get().p50();
+            case ACK_P99_MS -> acks.get().p99();
+            case ACK_MAX_MS -> acks.get().max();
+            case ACK_WORST_SECOND_P99_MS -> acks.get().worstSecondP99();
+            case VISIBLE_P99_MS -> visible(scope).p99();
+            case VISIBLE_WORST_SECOND_P99_MS -> visible(scope).worstSecondP99();
+            case SWITCH_S ->
+                worst(switches.orders().stream()
+                        .filter(order -> scope.holds(order.id(), order.orderedS()))
+                        .filter(order -> !order.replaced() || scope.event().isPresent())
+                        .mapToDouble(order -> order.doneS() - order.orderedS()));
+            case RECOVER_S ->
+                worst(hits.stream()
+                        .filter(hit -> scope.holds(hit.id(), hit.fromS()))
+                        .mapToDouble(Hit::recoverS));
+            case CATCH_UP_S ->
+                worst(catchUps.stream()
+                        .filter(lag -> lag.fromS() >= scope.fromS() && lag.fromS() <= scope.toS())
+                        .mapToDouble(Follower.CatchUp::tookS));
+            case QUERY_P99_MS -> asked(scope).p99();
+            case QUERY_FAILED_FRACTION -> {
+                Spread asked = asked(scope);
+                yield (double) asked.unfinished() / (double) asked.count();
+            }
+            case ATTEMPTS_PER_WRITE -> gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
+            case OBJECT_PUTS_PER_S -> gauges.puts(fromS, toS) / (toS - fromS);
+            case OBJECT_GETS_PER_S -> gauges.gets(fromS, toS) / (toS - fromS);
+            case WRITES_PER_CORE_S -> {
+                Spread writes = acks.get();
+                yield (double) (writes.count() - writes.unfinished()) / sum(gauges.coreSeconds(fromS, toS));
+            }
+            case UNCOLLECTED_FRACTION -> uncollectedFraction;
+        };
+    }
+
+    private Spread acks(Scope scope) {
+        return Spread.of(stage.history().waits(scope.spared()), scope.fromS(), scope.toS());
+    }
+
+    private Spread visible(Scope scope) {
+        return Spread.of(queries.visible(scope.spared()), scope.fromS(), scope.toS());
+    }
+
+    private Spread asked(Scope scope) {
+        return Spread.of(List.of(queries.waits()), scope.fromS(), scope.toS());
+    }
+
+    private double join(Scope scope) {
+        boolean stuck = switches.orders().stream()
+                .filter(order -> scope.holds(order.id(), order.orderedS()))
+                .anyMatch(order -> !scope.spared().containsAll(switches.stuck(order)));
+        // An event that is a fault scopes the joins by its period alone.
+        boolean byOrder = switches.orders().stream().anyMatch(order -> scope.event().equals(Optional.of(order.id())));
+        Scope joins = byOrder ? scope : new Scope(scope.fromS(), scope.toS(), Optional.empty(), scope.spared());
+        return stuck
+                ? FOR_EVER
+                : worst(switches.joins().parallelStream()
+                        .filter(join -> joins.holds(join.event(), join.sealS()))
+                        .filter(join -> !scope.spared().contains(join.shard()))
+                        .mapToDouble(join -> around(join.shard(), join.sealS())));
+    }
+
+    /** For each backend, the median of the headline's measure over the moments with no switch and no fault. */
+    private Map<String, Double> steady(double fromS, double toS) {
+        Map<String, List<Double>> moments = new TreeMap<>();
+        double spanS = BEFORE_SEAL_S + AFTER_SEAL_S;
+        for (double nextS = fromS; nextS + spanS <= toS; nextS += spanS) {
+            double startS = nextS;
+            if (hits.stream().noneMatch(hit -> hit.overlaps(startS, startS + spanS))) {
+                switches.soleBackend(startS - AFTER_SEAL_S, startS + spanS + BEFORE_SEAL_S)
+                        .ifPresent(backend -> moments.computeIfAbsent(backend, absent -> new ArrayList<>())
+                                .add(worst(IntStream.range(0, stage.shards())
+                                        .parallel()
+                                        .mapToDouble(shard -> around(shard, startS + BEFORE_SEAL_S)))));
+            }
+        }
+        Map<String, Double> medians = new TreeMap<>();
+        moments.forEach((backend, values) ->
+                medians.put(backend, values.stream().sorted().toList().get(values.size() / 2)));
+        return medians;
+    }
+
+    private double around(int shard, double sealS) {
+        return stage.history().of(shard).waits().p99(sealS - BEFORE_SEAL_S, sealS + AFTER_SEAL_S);
+    }
+
+    private static double worst(DoubleStream values) {
+        return values.reduce(Double.NaN, Spread::worse);
+    }
+
+    private static double sum(Map<String, Double> values) {
+        return values.values().stream().reduce(0.0, Double::sum);
+    }
+}

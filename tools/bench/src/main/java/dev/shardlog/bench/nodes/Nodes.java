@@ -1,0 +1,119 @@
+package dev.shardlog.bench.nodes;
+
+import dev.shardlog.bench.scenario.Event;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.Verdict;
+import dev.shardlog.bucket.Impose;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.node.local.Manifest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The processes of a cluster that this run has started. */
+public final class Nodes {
+    private final LocalCluster cluster;
+    private final Path dir;
+    private final Manifest manifest;
+    private final Control control;
+    private final List<Node> all = new ArrayList<>();
+    private boolean closed;
+
+    public Nodes(LocalCluster cluster, Path dir, Scenario.@Nullable ObjectStore store) throws IOException {
+        this.cluster = cluster;
+        this.dir = dir;
+        this.manifest = cluster.manifest();
+        Impose imposed = store == null
+                ? Impose.named(manifest.options().objectLatency())
+                : new Impose(
+                        latency(store.putMs()),
+                        latency(store.getMs()),
+                        latency(store.listMs()),
+                        store.extraMsPerMib(),
+                        new Impose.Trouble(1, store.errorFraction(), 0, 0, 0, 0));
+        this.control = new Control(cluster.credentials());
+        for (Manifest.Entry entry : manifest.nodes()) {
+            all.add(new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed));
+        }
+    }
+
+    public void up() throws IOException, InterruptedException {
+        cluster.up();
+        for (Node node : all) {
+            node.started();
+        }
+    }
+
+    public Manifest manifest() {
+        return manifest;
+    }
+
+    public Control control() {
+        return control;
+    }
+
+    public List<Node> all() {
+        return all;
+    }
+
+    /** Takes a role's label, or {@code all}. */
+    public List<Node> of(String role) {
+        return all.stream()
+                .filter(node -> role.equals(Event.Fault.ALL) || node.role().label().equals(role))
+                .toList();
+    }
+
+    public long freeBytes() {
+        return dir.toFile().getUsableSpace();
+    }
+
+    /** By role. It is empty on a system with no {@code /proc}. */
+    public Map<String, Long> residentBytes() {
+        Map<String, Long> bytes = new TreeMap<>();
+        all.forEach(node -> node.residentBytes().ifPresent(own -> bytes.merge(node.role().label(), own, Long::sum)));
+        return bytes;
+    }
+
+    public void judge(Verdict verdict) {
+        for (Node node : all) {
+            List<String> deaths = node.deaths();
+            verdict.check(Promise.NO_PROCESS_DIES, deaths.isEmpty(), () -> String.join("; ", deaths));
+        }
+    }
+
+    /** Ends every process and deletes its data. The logs stay. */
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        boolean interrupted = Thread.interrupted();
+        try {
+            all.forEach(Node::dismiss);
+            cluster.down();
+            all.forEach(Node::deleteData);
+            Files.deleteIfExists(Manifest.file(dir));
+        } catch (IOException failed) {
+            throw new UncheckedIOException(failed);
+        } catch (InterruptedException again) {
+            interrupted = true;
+        } finally {
+            control.close();
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private static Impose.Latency latency(Scenario.@Nullable Delay delay) {
+        return delay == null ? Impose.Latency.NONE : new Impose.Latency(delay.p50(), delay.p99());
+    }
+}

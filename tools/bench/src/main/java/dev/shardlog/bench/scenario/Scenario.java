@@ -1,0 +1,198 @@
+package dev.shardlog.bench.scenario;
+
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.Op;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scenario file. Times are seconds after the preload, sizes are bytes, and rates are per second.
+ *
+ * @param cluster options of {@code up}, with {@code _} for {@code -}
+ * @param sizes by operation
+ */
+public record Scenario(
+        String name,
+        long seed,
+        double durationS,
+        Map<String, Object> cluster,
+        @Nullable ObjectStore objectStore,
+        Curve rate,
+        Keys keys,
+        Map<String, Size> sizes,
+        List<Producers> producers,
+        @Nullable Queries queries,
+        List<Reader> consumers,
+        List<Event> timeline,
+        List<Check> checks) {
+
+    public Scenario {
+        name = Objects.requireNonNullElse(name, "scenario");
+        cluster = Objects.requireNonNullElse(cluster, Map.of());
+        consumers = Objects.requireNonNullElse(consumers, List.of());
+        timeline = Objects.requireNonNullElse(timeline, List.of());
+        checks = Objects.requireNonNullElse(checks, List.of());
+        Rules.positive(durationS, "duration_s");
+        Rules.present(rate, "rate");
+        Rules.present(keys, "keys");
+        Rules.present(sizes, "sizes");
+        Rules.present(producers, "producers");
+        Rules.sumToOne(producers.stream().map(Producers::share).toList(), "the producers' shares");
+        sizes.keySet().forEach(Op::labelled);
+        for (Producers group : producers) {
+            for (Map.Entry<String, Double> op : group.mix().entrySet()) {
+                Rules.that(
+                        op.getValue() == 0 || op.getKey().equals("delete") || sizes.containsKey(op.getKey()),
+                        "sizes has no '" + op.getKey() + "', which producers '" + group.name() + "' send");
+            }
+        }
+        Rules.distinct(consumers.stream().map(Reader::name).toList(), "consumer");
+        Rules.distinct(timeline.stream().map(Event::id).toList(), "event");
+        Rules.references(timeline, checks);
+    }
+
+    /** A lognormal delay. */
+    public record Delay(double p50, double p99) {
+        public Delay {
+            Rules.that(p50 >= 0 && p99 >= p50, "a delay needs 0 <= p50 <= p99");
+        }
+    }
+
+    /** What the bundled object store imposes on its requests. */
+    public record ObjectStore(
+            @Nullable Delay putMs,
+            @Nullable Delay getMs,
+            @Nullable Delay listMs,
+            double extraMsPerMib,
+            double errorFraction) {
+        public ObjectStore {
+            Rules.notNegative(extraMsPerMib, "extra_ms_per_mib");
+            Rules.fraction(errorFraction, "error_fraction");
+        }
+    }
+
+    /** A shard is drawn by the exponent {@code shardZipf}, then one of its keys by {@code zipf}. */
+    public record Keys(
+            int count, double preloadFraction, double zipf, double shardZipf, List<Hot> hot, @Nullable Quiet quiet) {
+        public Keys {
+            hot = Objects.requireNonNullElse(hot, List.of());
+            Rules.positive(count, "count");
+            Rules.fraction(preloadFraction, "preload_fraction");
+            Rules.notNegative(zipf, "zipf");
+            Rules.notNegative(shardZipf, "shard_zipf");
+        }
+    }
+
+    /** For a while, a share of all writes goes to a few keys of a few shards. */
+    public record Hot(double fromS, double toS, Shards shards, int keysPerShard, double share) {
+        public Hot {
+            Rules.period(fromS, toS);
+            Rules.present(shards, "shards");
+            Rules.positive(keysPerShard, "keys_per_shard");
+            Rules.fraction(share, "share");
+        }
+    }
+
+    /** Shards that get only a trickle. */
+    public record Quiet(Shards shards, double writesPerSEach) {
+        public Quiet {
+            Rules.present(shards, "shards");
+            Rules.notNegative(writesPerSEach, "writes_per_s_each");
+        }
+    }
+
+    /** A lognormal size. */
+    public record Size(double median, double sigma, int min, int max) {
+        public Size {
+            Rules.positive(median, "median");
+            Rules.notNegative(sigma, "sigma");
+            Rules.that(
+                    min >= 0 && min <= max && max > 0 && max <= Limits.DOCUMENT_BYTES,
+                    "a size needs 0 <= min <= max <= " + Limits.DOCUMENT_BYTES);
+        }
+    }
+
+    /**
+     * A group of like producers.
+     *
+     * @param meanLifeS how long one lives before a new one replaces it; 0 for ever
+     * @param crashFraction of the lives that end, those that abandon their unacknowledged writes
+     */
+    public record Producers(
+            String name,
+            int count,
+            double share,
+            int batch,
+            Map<String, Double> mix,
+            long timeoutMs,
+            long backoffMs,
+            long backoffMaxMs,
+            boolean jitter,
+            double resendAckedFraction,
+            double meanLifeS,
+            double crashFraction) {
+        public Producers {
+            Rules.present(name, "name");
+            Rules.positive(count, "count");
+            Rules.fraction(share, "share");
+            Rules.that(batch > 0 && batch <= Limits.REQUEST_WRITES, "batch must be 1 to " + Limits.REQUEST_WRITES);
+            Rules.present(mix, "mix");
+            mix.keySet().forEach(Op::labelled);
+            Rules.sumToOne(mix.values(), "the mix");
+            Rules.positive((double) timeoutMs, "timeout_ms");
+            Rules.that(backoffMs >= 0 && backoffMaxMs >= backoffMs, "producers need 0 <= backoff_ms <= backoff_max_ms");
+            Rules.fraction(resendAckedFraction, "resend_acked_fraction");
+            Rules.notNegative(meanLifeS, "mean_life_s");
+            Rules.fraction(crashFraction, "crash_fraction");
+        }
+    }
+
+    public record Queries(Curve rate, QueryMix mix) {
+        public Queries {
+            Rules.present(rate, "rate");
+            Rules.present(mix, "mix");
+        }
+    }
+
+    public record QueryMix(double get, double readOwnWrite, double filter, double text) {
+        public QueryMix {
+            Rules.sumToOne(List.of(get, readOwnWrite, filter, text), "the mix");
+        }
+    }
+
+    /** An outside consumer of the log. */
+    public record Reader(String name, double joinsAtS, List<Lag> lag) {
+        public Reader {
+            lag = Objects.requireNonNullElse(lag, List.of());
+            Rules.that(name != null && name.matches("[a-z0-9][a-z0-9_-]*"), "a name of a-z, 0-9, _ and - is required");
+            Rules.notNegative(joinsAtS, "joins_at_s");
+        }
+    }
+
+    /** A period in which a consumer reads at {@code speed} times the write rate. */
+    public record Lag(double fromS, double toS, double speed) {
+        public Lag {
+            Rules.period(fromS, toS);
+            Rules.notNegative(speed, "speed");
+        }
+    }
+
+    /** A limit on a metric, over the writes due in a period or over one event. */
+    public record Check(
+            Metric metric,
+            Double atMost,
+            @Nullable Double fromS,
+            @Nullable Double toS,
+            @Nullable String event,
+            boolean spareFaulted) {
+        public Check {
+            Rules.present(metric, "metric");
+            Rules.present(atMost, "at_most");
+            if (fromS != null && toS != null) {
+                Rules.period(fromS, toS);
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.shardlog.bench.timeline;
+
+import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.nodes.Node;
+import dev.shardlog.bench.nodes.Nodes;
+import dev.shardlog.bench.scenario.Event;
+import dev.shardlog.bench.scenario.Pick;
+import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Turns a fault's role and pick into nodes, at the moment that it fires. Any thread may call. */
+final class Picker {
+    private static final Duration ASK_LIMIT = Duration.ofMillis(500);
+    private static final double ELECTION_S = 10;
+
+    private final Stage stage;
+    private final Nodes nodes;
+    
+    private final Map<String, CompletableFuture<List<Node>>> picked = new ConcurrentHashMap<>();
+
+    Picker(Stage stage, Nodes nodes) {
+        this.stage = stage;
+        this.nodes = nodes;
+        
+    }
+
+    /** Throws a {@link Failure} if there is no such node. */
+    List<Node> pick(Event.Fault fault) throws InterruptedException {
+        try {
+            List<Node> chosen = choose(fault, nodes.of(fault.role()));
+            if (chosen.isEmpty()) {
+                throw Failure.invalid("no " + fault.role() + " fits the pick " + fault.pick());
+            }
+            pickedBy(fault.id()).complete(chosen);
+            return chosen;
+        } catch (Failure nobody) {
+            pickedBy(fault.id()).completeExceptionally(nobody);
+            throw nobody;
+        }
+    }
+
+    private List<Node> choose(Event.Fault fault, List<Node> ofRole) throws InterruptedException {
+        return switch (fault.pick()) {
+            case Pick.All _ -> ofRole;
+            case Pick.Index(int index) -> ofRole.stream().skip(index).limit(1).toList();
+            case Pick.SameAs(String event) ->
+                Calls.await(pickedBy(event)).stream().filter(ofRole::contains).toList();
+            case Pick.Drawn(int count) -> {
+                List<Node> shuffled = new ArrayList<>(ofRole);
+                Collections.shuffle(shuffled, stage.random("pick " + fault.id()));
+                // A node that another fault has frozen or killed is the last choice.
+                shuffled.sort(Comparator.comparing(node -> !node.isAwake()));
+                yield count > shuffled.size() ? List.of() : shuffled.subList(0, count);
+            }
+            case Pick.Leader _ -> List.of(leader());
+            case Pick.Serving(int number) -> {
+                Set<String> serving = serving(number);
+                List<Node> candidates = ofRole.stream()
+                        .filter(node -> serving.contains(node.name()))
+                        .toList();
+                // Metadata members, coordinators and stores serve every shard, and so does the backend it is not on.
+                yield (candidates.isEmpty() ? ofRole : candidates)
+                        .stream()
+                                .sorted(Comparator.comparing(node -> !node.isAwake()))
+                                .limit(1)
+                                .toList();
+            }
+        };
+    }
+
+    private Set<String> serving(int number) throws InterruptedException {
+        Shard shard = Calls.await(nodes.control().ask(leader().addresses().getFirst(), new MetadataProtocol.FetchState(0), ASK_LIMIT.multipliedBy(4)))
+                .shard(number);
+        Set<String> names = new HashSet<>(shard.replicas());
+        names.add(shard.owner());
+        Optional.ofNullable(shard.chain().open())
+                .ifPresent(open -> open.placement().holders().forEach(holder -> names.add(holder.name())));
+        return names;
+    }
+
+    /** Only the leader answers a request for the nodes' conditions. */
+    private Node leader() throws InterruptedException {
+        double deadlineS = stage.clock().nowS() + ELECTION_S;
+        do {
+            for (Node member : nodes.of(Role.METADATA.label())) {
+                if (member.isAwake()
+                        && Calls.attempt(nodes.control()
+                                        .ask(member.addresses().getFirst(), new MetadataProtocol.ListConditions(), ASK_LIMIT))
+                                .isPresent()) {
+                    return member;
+                }
+            }
+            Thread.sleep(Duration.ofMillis(50));
+        } while (stage.clock().nowS() < deadlineS);
+        throw Failure.unknown("the metadata store has no leader");
+    }
+
+    private CompletableFuture<List<Node>> pickedBy(String event) {
+        return picked.computeIfAbsent(event, absent -> new CompletableFuture<>());
+    }
+}
