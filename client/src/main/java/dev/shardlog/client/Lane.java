@@ -139,9 +139,10 @@ final class Lane {
             router.schedule(this);
         }
         if (first == null) {
- part.acknowledge(position, timestamp);
- } else {
- flow.countAudit(); }
+            part.acknowledge(position, timestamp);
+        } else {
+            flow.countAudit();
+        }
     }
 
     void failed(Attempt attempt, Failure cause) {

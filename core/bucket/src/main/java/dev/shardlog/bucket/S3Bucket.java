@@ -8,7 +8,6 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.net.URI;
 import java.time.Duration;
-import java.util.function.Supplier;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(S3Bucket.class);
     private static final int MAX_CALLS = 1024;
-    
+
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
     /** S3 closes a connection that has been idle for about 20 s, and the SDK's pool one idle for 5 s. */
     private static final Duration WARM_PERIOD = Duration.ofSeconds(4);
@@ -226,7 +226,10 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         }
         calls++;
         steering.began(endpoint, loop.nowNs());
-        return route.carry(config.endpoints().get(endpoint), timeout, () -> clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller))
+        return route.carry(
+                        config.endpoints().get(endpoint),
+                        timeout,
+                        () -> clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller))
                 .handleAsync((value, error) -> finish(endpoint, value, error), loop);
     }
 

@@ -77,6 +77,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.addWithBody("PUT /{index}", documents::createIndex);
         routes.add("GET /{index}/_mapping", documents::mapping);
         routes.add("GET /{index}/_doc/{id}", documents::get);
+        routes.addWithBody("GET,POST /{index}/_mget", documents::getMany);
         routes.add("GET,POST /{index}/_refresh", documents::refresh);
         routes.addWithBody("GET,POST /{index}/_count", documents::count);
         routes.addWithBody("GET,POST /{index}/_search", documents::search);

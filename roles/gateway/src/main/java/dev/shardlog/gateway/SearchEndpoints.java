@@ -1,15 +1,25 @@
 package dev.shardlog.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.search.SearchClient;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** Documents and search. The search client reads the bodies and words the answers. */
 final class SearchEndpoints {
+    private static final int MOST_IDS = 200;
+
     private final Metadata metadata;
     private final SearchClient search;
 
@@ -28,6 +38,35 @@ final class SearchEndpoints {
 
     CompletableFuture<Reply> get(ApiCall call) {
         return onIndex(indexers().get(call.index(), call.variable("id")));
+    }
+
+    /** Each document is as fresh as a get. If one cannot be read, the whole request fails. */
+    CompletableFuture<Reply> getMany(ApiCall call) {
+        String index = call.index();
+        List<CompletableFuture<dev.shardlog.search.Reply>> gets =
+                idsOf(call.body()).stream().map(id -> indexers().get(index, id)).toList();
+        return onIndex(Futures.all(gets).thenApply(found -> {
+            String docs = found.stream()
+                    .map(reply -> new String(reply.json(), UTF_8))
+                    .collect(Collectors.joining(",", "{\"docs\":[", "]}"));
+            return new dev.shardlog.search.Reply(200, docs.getBytes(UTF_8));
+        }));
+    }
+
+    private static List<String> idsOf(byte[] body) {
+        try {
+            JsonNode request = ApiJson.MAPPER.readTree(body);
+            JsonNode ids = request.path("ids");
+            if (request.size() != 1
+                    || !ids.isArray()
+                    || ids.size() > MOST_IDS
+                    || !ids.valueStream().allMatch(JsonNode::isString)) {
+                throw Failure.invalid("_mget takes {\"ids\": [...]}, with up to " + MOST_IDS + " strings");
+            }
+            return ids.valueStream().map(JsonNode::stringValue).toList();
+        } catch (JacksonException malformed) {
+            throw Failure.invalid("malformed JSON: " + malformed.getOriginalMessage());
+        }
     }
 
     CompletableFuture<Reply> refresh(ApiCall call) {

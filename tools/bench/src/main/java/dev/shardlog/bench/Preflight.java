@@ -14,12 +14,18 @@ final class Preflight {
     private Preflight() {}
 
     static void check(Scenario scenario, ClusterOptions options) {
-        check(scenario, options.shards(), Set.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS), options.indexers() > 0, true);
+        check(
+                scenario,
+                options.shards(),
+                Set.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS),
+                options.indexers() > 0,
+                true);
     }
 
     static void check(Scenario scenario, int shards, Set<String> backends, boolean indexed, boolean own) {
         scenario.keys().hot().forEach(hot -> hot.shards().within(shards));
-        Optional.ofNullable(scenario.keys().quiet()).ifPresent(quiet -> quiet.shards().within(shards));
+        Optional.ofNullable(scenario.keys().quiet())
+                .ifPresent(quiet -> quiet.shards().within(shards));
         if (!indexed && scenario.queries() != null && scenario.queries().rate().peak() > 0) {
             throw Failure.invalid("the scenario has queries, but the cluster has no indexers");
         }

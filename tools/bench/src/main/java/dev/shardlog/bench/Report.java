@@ -50,20 +50,30 @@ public record Report(
     public void print(PrintWriter out) {
         for (Verdict.Outcome promise : promises) {
             if (promise.broken() > 0) {
-                out.printf(Locale.ROOT, "BROKEN  %s, %,d times%n", promise.promise().label(), promise.broken());
+                out.printf(
+                        Locale.ROOT,
+                        "BROKEN  %s, %,d times%n",
+                        promise.promise().label(),
+                        promise.broken());
                 promise.examples().forEach(example -> out.println("          " + example));
             } else if (promise.tested() > 0) {
-                out.printf(Locale.ROOT, "kept    %-32s %,13d checked%n", promise.promise().label(), promise.tested());
+                out.printf(
+                        Locale.ROOT,
+                        "kept    %-32s %,13d checked%n",
+                        promise.promise().label(),
+                        promise.tested());
             }
         }
         for (Judged judged : checks) {
             ObjectNode scope = describe(judged.check());
             scope.remove(List.of("metric", "at_most"));
-            out.println((judged.passed() ? "passed  " : "FAILED  ") + judged.check().metric().label() + " "
+            out.println((judged.passed() ? "passed  " : "FAILED  ")
+                    + judged.check().metric().label() + " "
                     + text(judged.value()) + ", at most " + text(judged.check().atMost())
                     + (scope.isEmpty() ? "" : " " + scope));
         }
-        out.println(scenario + (passed() ? " passed" : promisesKept() ? " kept every promise, but FAILED a check" : " FAILED"));
+        out.println(scenario
+                + (passed() ? " passed" : promisesKept() ? " kept every promise, but FAILED a check" : " FAILED"));
         out.println();
         metrics.forEach((name, value) -> {
             if (!value.isNaN()) {
@@ -80,7 +90,9 @@ public record Report(
         metrics.forEach((name, value) -> figures.putRawValue(name, number(value)));
         ArrayNode judged = root.putArray("checks");
         for (Judged check : checks) {
-            judged.add(describe(check.check()).putRawValue("value", number(check.value())).put("passed", check.passed()));
+            judged.add(describe(check.check())
+                    .putRawValue("value", number(check.value()))
+                    .put("passed", check.passed()));
         }
         ObjectNode kept = root.putObject("promises");
         for (Verdict.Outcome promise : promises) {

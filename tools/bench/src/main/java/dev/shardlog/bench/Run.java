@@ -78,9 +78,11 @@ public final class Run {
         this.indexed = indexed;
         auditor = new Auditor(stage, indexed, site.nodes().isEmpty());
         switches = new Switches(stage, first);
-        gauges = new Gauges(stage, traffic, () -> site.nodes().map(Nodes::residentBytes).orElse(Map.of()));
+        gauges = new Gauges(
+                stage, traffic, () -> site.nodes().map(Nodes::residentBytes).orElse(Map.of()));
         queries = new Queries(stage, traffic);
-        timeline = new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
+        timeline =
+                new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
         checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of()), auditor);
     }
 
@@ -96,12 +98,15 @@ public final class Run {
         boolean indexed = status.nodes().stream().anyMatch(node -> node.role().equals(Role.INDEXER.label()));
         Set<String> backends = new HashSet<>(status.backends().keySet());
         backends.addAll(List.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS));
-        Preflight.check(scenario, status.shards(), backends, indexed, site.nodes().isPresent());
+        Preflight.check(
+                scenario, status.shards(), backends, indexed, site.nodes().isPresent());
         Workload workload = new Workload(scenario, catalog, indexFor(site), status.shards());
         History history = new History(tails(api), new Verdict());
         Clock clock = new Clock();
-        Consumer<String> timed = text ->
-                say.accept(clock.nowS() < 0 ? " ".repeat(10) + text : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
+        Consumer<String> timed = text -> say.accept(
+                clock.nowS() < 0
+                        ? " ".repeat(10) + text
+                        : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
         try (Crew crew = new Crew()) {
             Stage stage = new Stage(scenario, workload, api, history, clock, crew, timed);
             try (Traffic traffic = new Traffic(stage, site::connect)) {
@@ -184,8 +189,12 @@ public final class Run {
         if (indexed) {
             Calls.insist(() -> stage.api().refresh(stage.index()));
         }
-        stage.say().accept(String.format(
-                Locale.ROOT, "loaded %,d documents; the log is checked %s the load", loaded, live ? "during" : "after"));
+        stage.say()
+                .accept(String.format(
+                        Locale.ROOT,
+                        "loaded %,d documents; the log is checked %s the load",
+                        loaded,
+                        live ? "during" : "after"));
         return live;
     }
 
@@ -217,10 +226,11 @@ public final class Run {
     }
 
     private Report report(Generator generator, double uncollected) {
-        List<Follower.CatchUp> catchUps =
-                followers.stream().flatMap(follower -> follower.catchUps().stream()).toList();
-        Measures measures =
-                new Measures(stage, queries, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
+        List<Follower.CatchUp> catchUps = followers.stream()
+                .flatMap(follower -> follower.catchUps().stream())
+                .toList();
+        Measures measures = new Measures(
+                stage, queries, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
         Map<String, Double> metrics = measures.all();
         Spread late = Spread.of(List.of(generator.lateness()), 0, Double.POSITIVE_INFINITY);
         stage.verdict().tested(Promise.GENERATOR_KEEPS_TIME, late.count());
@@ -251,11 +261,17 @@ public final class Run {
         for (int endS = 10; endS < stage.scenario().durationS(); endS += 10) {
             stage.clock().sleepUntil(endS);
             Spread recent = Spread.of(stage.history().waits(Set.of()), endS - 2, endS - 1);
-            stage.say().accept(String.format(
-                    Locale.ROOT, "%,d writes/s acknowledged, p50 %.1f ms, p99 %.1f ms", recent.count(), recent.p50(), recent.p99()));
+            stage.say()
+                    .accept(String.format(
+                            Locale.ROOT,
+                            "%,d writes/s acknowledged, p50 %.1f ms, p99 %.1f ms",
+                            recent.count(),
+                            recent.p50(),
+                            recent.p99()));
             stage.verdict().outcomes().stream()
                     .filter(outcome -> !outcome.examples().isEmpty() && told.add(outcome.promise()))
-                    .forEach(outcome -> stage.say().accept("BROKEN: " + outcome.examples().getFirst()));
+                    .forEach(outcome ->
+                            stage.say().accept("BROKEN: " + outcome.examples().getFirst()));
         }
     }
 
@@ -271,9 +287,10 @@ public final class Run {
     }
 
     private static long[] tails(HttpApi api) throws InterruptedException {
-        return Calls.insist(() -> api.shards().thenApply(list -> list.shards().stream()
-                .mapToLong(shard -> Optional.ofNullable(shard.tail())
-                        .orElseThrow(() -> Failure.retryable("shard " + shard.shard() + " has no writer")))
-                .toArray()));
+        return Calls.insist(() -> api.shards()
+                .thenApply(list -> list.shards().stream()
+                        .mapToLong(shard -> Optional.ofNullable(shard.tail())
+                                .orElseThrow(() -> Failure.retryable("shard " + shard.shard() + " has no writer")))
+                        .toArray()));
     }
 }

@@ -56,7 +56,9 @@ public final class Site implements AutoCloseable {
     public static Site start(Scenario scenario, @Nullable Path dir, @Nullable Integer port, boolean randomFaults)
             throws IOException, InterruptedException {
         ClusterOptions options = optionsOf(scenario)
-                .with(Map.of("allow_faults", randomFaults || scenario.timeline().stream().anyMatch(Faults::needsHelp)));
+                .with(Map.of(
+                        "allow_faults",
+                        randomFaults || scenario.timeline().stream().anyMatch(Faults::needsHelp)));
         Preflight.check(scenario, options);
         if (dir != null && LocalCluster.exists(dir)) {
             throw Failure.conflict(dir + " holds a cluster already; name another folder, or use it with --url");

@@ -12,12 +12,15 @@ abstract class Action implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init") // picocli sets it.
     CommandSpec spec;
 
+    /** For a command whose own report has said what failed. */
+    int exitStatus;
+
     abstract void run(PrintWriter out) throws IOException, InterruptedException;
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
         run(spec.commandLine().getOut());
-        return 0;
+        return exitStatus;
     }
 
     final void warn(String message) {

@@ -21,11 +21,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
             SwitchCommand.class,
             LoadCommand.class,
+            BenchCommand.class,
             InitCommand.class,
             RunCommand.class,
             DeclareLostCommand.class,

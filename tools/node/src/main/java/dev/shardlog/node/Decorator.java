@@ -1,10 +1,10 @@
 package dev.shardlog.node;
 
 import dev.shardlog.bucket.S3Bucket;
-import java.io.IOException;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import java.io.IOException;
 
 /**
  * Stands between a node's protocol code and the real host. One decorator serves all of a node's loops, and each loop
@@ -26,5 +26,6 @@ public interface Decorator {
     }
 
     default S3Bucket.Route route(Loop loop) {
- return S3Bucket.Route.DIRECT; }
+        return S3Bucket.Route.DIRECT;
+    }
 }

@@ -4,8 +4,8 @@ import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.Secrets;
-import dev.shardlog.node.roles.Roles;
 import dev.shardlog.node.faults.FaultInjector;
+import dev.shardlog.node.roles.Roles;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ public final class Node implements AutoCloseable {
         this.onFatal = onFatal;
         this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
         this.credentials = Credentials.node(config.cluster(), secrets.secret(), secrets.token());
-        
+
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;
     }

@@ -102,7 +102,8 @@ public final class Follower {
         long before;
         do {
             before = progress();
-        } while (!stage.clock().await(STALL_LIMIT_S, TICK_S, () -> readers.stream().noneMatch(Thread::isAlive))
+        } while (!stage.clock()
+                        .await(STALL_LIMIT_S, TICK_S, () -> readers.stream().noneMatch(Thread::isAlive))
                 && progress() > before);
         stopped = true;
         readers.forEach(Thread::interrupt);
@@ -163,7 +164,8 @@ public final class Follower {
             }
             allowance -= count;
             if (count == 0 || reading.next() >= acked) {
-                clock.sleepUntil(Math.min(nowS + PACE_S, lag.map(Scenario.Lag::toS).orElse(Double.MAX_VALUE)));
+                clock.sleepUntil(
+                        Math.min(nowS + PACE_S, lag.map(Scenario.Lag::toS).orElse(Double.MAX_VALUE)));
             }
         }
     }
@@ -176,7 +178,8 @@ public final class Follower {
             List<Seen> records = new ArrayList<>(page.records().size());
             long[] hashes = new long[page.records().size()];
             for (LogRecord record : page.records()) {
-                Seen seen = new Seen(record.position(), record.timestamp(), page.segment(), page.backend(), record.write());
+                Seen seen =
+                        new Seen(record.position(), record.timestamp(), page.segment(), page.backend(), record.write());
                 hashes[records.size()] = Hashes.of(record.write());
                 reading.accept(seen, hashes[records.size()]);
                 records.add(seen);
@@ -216,7 +219,8 @@ public final class Follower {
                 recent.removeFirst();
             }
             long[] goal = recent.getFirst().ends();
-            if (IntStream.range(0, goal.length).allMatch(shard -> readings.get(shard).next() >= goal[shard])) {
+            if (IntStream.range(0, goal.length)
+                    .allMatch(shard -> readings.get(shard).next() >= goal[shard])) {
                 catchUps.replaceAll((endS, tookS) -> endS <= nowS ? Math.min(tookS, nowS - endS) : tookS);
             }
             stage.clock().sleepUntil(nowS + TICK_S);
@@ -226,7 +230,8 @@ public final class Follower {
     private Map<Integer, Long> positions() {
         return IntStream.range(0, readings.size())
                 .boxed()
-                .collect(Collectors.toMap(shard -> shard, shard -> readings.get(shard).next()));
+                .collect(Collectors.toMap(
+                        shard -> shard, shard -> readings.get(shard).next()));
     }
 
     private long progress() {

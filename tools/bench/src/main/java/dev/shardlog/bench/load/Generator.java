@@ -158,7 +158,9 @@ public final class Generator {
 
     private static void run(List<Flow> flows) throws InterruptedException {
         Comparator<Flow> byDue = Comparator.comparingDouble(flow -> flow.dueS);
-        for (Flow next = Collections.min(flows, byDue); Double.isFinite(next.dueS); next = Collections.min(flows, byDue)) {
+        for (Flow next = Collections.min(flows, byDue);
+                Double.isFinite(next.dueS);
+                next = Collections.min(flows, byDue)) {
             next.send();
         }
     }

@@ -1,11 +1,12 @@
 package dev.shardlog.bench.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Products with a price, a stock count, one of 500 categories, an eight-word title, and filler that is not indexed. */
 public final class MadeUpCatalog implements Catalog {
@@ -35,8 +36,9 @@ public final class MadeUpCatalog implements Catalog {
     public MadeUpCatalog(long seed) {
         RandomGenerator random = new SplittableRandom(seed);
         byte[][] vocabulary = new byte[VOCABULARY][];
-        Arrays.setAll(vocabulary, rank -> (rank < PLAIN_WORDS.size() ? PLAIN_WORDS.get(rank) : brand(random))
-                .getBytes(UTF_8));
+        Arrays.setAll(
+                vocabulary,
+                rank -> (rank < PLAIN_WORDS.size() ? PLAIN_WORDS.get(rank) : brand(random)).getBytes(UTF_8));
         // Titles have no stop words, so the commonest few are flatter than in prose.
         Weighted frequency = new Weighted(IntStream.range(0, VOCABULARY).mapToDouble(rank -> 1.0 / (rank + 20)));
         Arrays.setAll(words, draw -> vocabulary[frequency.draw(random)]);

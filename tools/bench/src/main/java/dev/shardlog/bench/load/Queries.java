@@ -128,7 +128,8 @@ public final class Queries {
         Replay replay = stage.history().of(key.shard()).replay();
         Replay.Get get = replay.calling(key.write().id());
         try {
-            Optional<JsonNode> answer = Calls.await(stage.api().get(stage.index(), key.write().id()));
+            Optional<JsonNode> answer =
+                    Calls.await(stage.api().get(stage.index(), key.write().id()));
             replay.returned(get, answer.map(Document::fingerprintOfHit).orElse(Document.ABSENT));
         } catch (Failure failure) {
             replay.failed(get);

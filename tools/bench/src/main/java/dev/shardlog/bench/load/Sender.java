@@ -81,7 +81,8 @@ public final class Sender {
             return;
         }
         if (ack.shard() != batch.shards[part]) {
-            stage.verdict().broken(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, ack + " is not of shard " + batch.shards[part]);
+            stage.verdict()
+                    .broken(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, ack + " is not of shard " + batch.shards[part]);
         }
         History.OfShard history = stage.history().of(batch.shards[part]);
         history.waits().record(batch.dueS, stage.clock().nowS() - batch.dueS, batch.parts[part].count());
@@ -124,6 +125,9 @@ public final class Sender {
     }
 
     private void never(Batch batch, int part) {
-        stage.history().of(batch.shards[part]).waits().record(batch.dueS, Double.POSITIVE_INFINITY, batch.hashes[part].length);
+        stage.history()
+                .of(batch.shards[part])
+                .waits()
+                .record(batch.dueS, Double.POSITIVE_INFINITY, batch.hashes[part].length);
     }
 }

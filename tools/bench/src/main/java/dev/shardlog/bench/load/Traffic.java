@@ -100,7 +100,8 @@ public final class Traffic implements AutoCloseable {
     Sender newSender(ShardlogClient client, Scenario.Producers group) {
         return add(client.newProducer(UNBOUNDED
                 .withTimeout(Duration.ofMillis(group.timeoutMs()))
-                .withBackoff(Duration.ofMillis(group.backoffMs()), Duration.ofMillis(group.backoffMaxMs()), group.jitter())
+                .withBackoff(
+                        Duration.ofMillis(group.backoffMs()), Duration.ofMillis(group.backoffMaxMs()), group.jitter())
                 .withAuditFraction(group.resendAckedFraction())));
     }
 
@@ -127,7 +128,8 @@ public final class Traffic implements AutoCloseable {
     }
 
     private void dismiss(Sender sender) {
-        stage.verdict().tested(Promise.RESENDS_GET_THE_SAME_ACKS, sender.producer().audits());
+        stage.verdict()
+                .tested(Promise.RESENDS_GET_THE_SAME_ACKS, sender.producer().audits());
         sender.close();
     }
 

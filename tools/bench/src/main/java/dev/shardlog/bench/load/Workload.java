@@ -1,5 +1,7 @@
 package dev.shardlog.bench.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -14,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Draws a scenario's writes: a shard, a key in it, an operation and a size. Any thread may call. */
 public final class Workload {
@@ -118,20 +119,19 @@ public final class Workload {
     Drawn write(Op op, int shard, int rank, RandomGenerator random) {
         int product = products[shard][rank];
         String id = catalog.id(product);
-        Write write =
-                switch (op) {
-                    case UPSERT -> Write.of(op, index, id, catalog.document(product, size(op, random), random));
-                    case SET -> {
-                        Fields fields = new Fields(size(op, random)).raw(PRICE).price(random);
-                        yield Write.of(op, index, id, fields.raw(NOTE).fill(random));
-                    }
-                    case ADD -> {
-                        int change = random.nextInt(8) == 0 ? random.nextInt(5, 25) : -random.nextInt(1, 4);
-                        Fields fields = new Fields(size(op, random)).raw(STOCK).number(change);
-                        yield Write.of(op, index, id, fields.pad());
-                    }
-                    case DELETE -> Write.delete(index, id);
-                };
+        Write write = switch (op) {
+            case UPSERT -> Write.of(op, index, id, catalog.document(product, size(op, random), random));
+            case SET -> {
+                Fields fields = new Fields(size(op, random)).raw(PRICE).price(random);
+                yield Write.of(op, index, id, fields.raw(NOTE).fill(random));
+            }
+            case ADD -> {
+                int change = random.nextInt(8) == 0 ? random.nextInt(5, 25) : -random.nextInt(1, 4);
+                Fields fields = new Fields(size(op, random)).raw(STOCK).number(change);
+                yield Write.of(op, index, id, fields.pad());
+            }
+            case DELETE -> Write.delete(index, id);
+        };
         return new Drawn(shard, write);
     }
 
@@ -159,7 +159,8 @@ public final class Workload {
 
     private int size(Op op, RandomGenerator random) {
         Scenario.Size size = sizes.getOrDefault(op, SMALL);
-        double bytes = size.sigma() == 0 ? size.median() : size.median() * Math.exp(size.sigma() * random.nextGaussian());
+        double bytes =
+                size.sigma() == 0 ? size.median() : size.median() * Math.exp(size.sigma() * random.nextGaussian());
         return (int) Math.clamp(bytes, size.min(), size.max());
     }
 

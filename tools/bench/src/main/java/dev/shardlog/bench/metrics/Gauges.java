@@ -66,7 +66,8 @@ public final class Gauges {
                             .computeIfAbsent(role, absent -> new Counter())
                             .sample(askedS, figures(nodes, "cpu_micros")));
             Map<String, Long> putsAndLists = figures(status.nodes(), "object_puts");
-            figures(status.nodes(), "object_lists").forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
+            figures(status.nodes(), "object_lists")
+                    .forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
             puts.sample(askedS, putsAndLists);
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
         });
@@ -75,8 +76,8 @@ public final class Gauges {
     /** One figure of each node that reports it, by the node's name. */
     public static Map<String, Long> figures(List<Status.NodeView> nodes, String figure) {
         Map<String, Long> found = new HashMap<>();
-        nodes.forEach(node -> Optional.ofNullable(node.figures().get(figure))
-                .ifPresent(value -> found.put(node.name(), value)));
+        nodes.forEach(node ->
+                Optional.ofNullable(node.figures().get(figure)).ifPresent(value -> found.put(node.name(), value)));
         return found;
     }
 

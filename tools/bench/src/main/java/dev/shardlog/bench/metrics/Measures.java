@@ -83,7 +83,9 @@ public record Measures(
         all.put("cpu_cores.all", allCoreSeconds / (loadS - fullS));
         all.put("generator_cpu_cores", gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS));
         gauges.peakResidentBytes().forEach((role, bytes) -> all.put("peak_resident_mb." + role, bytes / 1e6));
-        all.put("generator_late_p99_ms", Spread.of(List.of(lateness), 0, FOR_EVER).p99());
+        all.put(
+                "generator_late_p99_ms",
+                Spread.of(List.of(lateness), 0, FOR_EVER).p99());
         all.put("full_rate_writes_per_s", (double) (full.count() - full.unfinished()) / (loadS - fullS));
         all.put("full_rate_writes_per_core_s", (double) (full.count() - full.unfinished()) / allCoreSeconds);
         all.put("full_rate_ack_p50_ms", full.p50());
@@ -139,7 +141,8 @@ public record Measures(
                 Spread asked = asked(scope);
                 yield (double) asked.unfinished() / (double) asked.count();
             }
-            case ATTEMPTS_PER_WRITE -> gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
+            case ATTEMPTS_PER_WRITE ->
+                gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
             case OBJECT_PUTS_PER_S -> gauges.puts(fromS, toS) / (toS - fromS);
             case OBJECT_GETS_PER_S -> gauges.gets(fromS, toS) / (toS - fromS);
             case WRITES_PER_CORE_S -> {
@@ -167,7 +170,8 @@ public record Measures(
                 .filter(order -> scope.holds(order.id(), order.orderedS()))
                 .anyMatch(order -> !scope.spared().containsAll(switches.stuck(order)));
         // An event that is a fault scopes the joins by its period alone.
-        boolean byOrder = switches.orders().stream().anyMatch(order -> scope.event().equals(Optional.of(order.id())));
+        boolean byOrder =
+                switches.orders().stream().anyMatch(order -> scope.event().equals(Optional.of(order.id())));
         Scope joins = byOrder ? scope : new Scope(scope.fromS(), scope.toS(), Optional.empty(), scope.spared());
         return stuck
                 ? FOR_EVER

@@ -1,12 +1,13 @@
 package dev.shardlog.bench.nodes;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** Copies and deletes whole folders. */
 public final class Folders {

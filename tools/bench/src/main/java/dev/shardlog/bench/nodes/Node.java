@@ -1,5 +1,8 @@
 package dev.shardlog.bench.nodes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bucket.Impose;
@@ -33,8 +36,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 /**
  * One node, and what is being done to it. Faults may overlap: it stays frozen or dead until the last one ends, and a
@@ -192,7 +193,8 @@ public final class Node {
 
     Optional<Long> residentBytes() {
         ProcessHandle running = process;
-        try (Stream<String> lines = running == null ? Stream.of() : Files.lines(Path.of("/proc", running.pid() + "", "status"))) {
+        try (Stream<String> lines =
+                running == null ? Stream.of() : Files.lines(Path.of("/proc", running.pid() + "", "status"))) {
             return lines.filter(line -> line.startsWith("VmRSS:"))
                     .map(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
                     .findFirst();
@@ -211,8 +213,6 @@ public final class Node {
         Folders.delete(savedDisks);
     }
 
-    
-
     /** Also notes a death that no fault has caused. */
     private boolean isRunning() {
         ProcessHandle running = process;
@@ -229,11 +229,13 @@ public final class Node {
             return;
         }
         if (config.allowFaults()) {
-            Impair impair = new Impair(++version, impairments.values().stream().reduce(Impairment.NONE, Impairment::and));
+            Impair impair =
+                    new Impair(++version, impairments.values().stream().reduce(Impairment.NONE, Impairment::and));
             Calls.insist(() -> askAlive(impair));
         }
         if (role() == Role.OBJECT_STORE) {
-            Impose now = imposed.with(brownouts.values().stream().reduce(imposed.trouble(), Node::worsened, (first, second) -> second));
+            Impose now = imposed.with(
+                    brownouts.values().stream().reduce(imposed.trouble(), Node::worsened, (first, second) -> second));
             Calls.insist(() -> askAlive(now));
         }
     }
@@ -257,7 +259,11 @@ public final class Node {
         if (!isRunning()) {
             throw Failure.conflict("it is not running");
         }
-        Process kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + requireNonNull(process).pid()).start();
+        Process kill = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "kill -" + name + " " + requireNonNull(process).pid())
+                .start();
         if (kill.waitFor() != 0) {
             throw Failure.unknown("kill -" + name + " failed");
         }

@@ -67,7 +67,8 @@ public final class Nodes {
     /** Takes a role's label, or {@code all}. */
     public List<Node> of(String role) {
         return all.stream()
-                .filter(node -> role.equals(Event.Fault.ALL) || node.role().label().equals(role))
+                .filter(node ->
+                        role.equals(Event.Fault.ALL) || node.role().label().equals(role))
                 .toList();
     }
 
@@ -78,7 +79,8 @@ public final class Nodes {
     /** By role. It is empty on a system with no {@code /proc}. */
     public Map<String, Long> residentBytes() {
         Map<String, Long> bytes = new TreeMap<>();
-        all.forEach(node -> node.residentBytes().ifPresent(own -> bytes.merge(node.role().label(), own, Long::sum)));
+        all.forEach(node ->
+                node.residentBytes().ifPresent(own -> bytes.merge(node.role().label(), own, Long::sum)));
         return bytes;
     }
 

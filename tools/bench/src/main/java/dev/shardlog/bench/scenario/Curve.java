@@ -39,7 +39,9 @@ public final class Curve {
 
     /** When the rate first reaches its peak. */
     public double peakAtS() {
-        return Arrays.stream(points).max(Comparator.comparingDouble(point -> point[1])).orElseThrow()[0];
+        return Arrays.stream(points)
+                .max(Comparator.comparingDouble(point -> point[1]))
+                .orElseThrow()[0];
     }
 
     /**

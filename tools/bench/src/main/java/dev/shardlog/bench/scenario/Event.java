@@ -24,7 +24,8 @@ public sealed interface Event {
 
     double atS();
 
-    @Nullable When when();
+    @Nullable
+    When when();
 
     /** Fires an event early, once this share of a switch is done. */
     record When(String event, double movedFraction) {
@@ -34,7 +35,12 @@ public sealed interface Event {
         }
     }
 
-    record Switch(String id, double atS, @Nullable When when, String to, @Nullable Shards shards) implements Event {
+    record Switch(
+            String id,
+            double atS,
+            @Nullable When when,
+            String to,
+            @Nullable Shards shards) implements Event {
         public Switch {
             Rules.event(id, atS, 0);
             Rules.present(to, "to");

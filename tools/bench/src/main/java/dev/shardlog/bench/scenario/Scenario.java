@@ -75,7 +75,12 @@ public record Scenario(
 
     /** A shard is drawn by the exponent {@code shardZipf}, then one of its keys by {@code zipf}. */
     public record Keys(
-            int count, double preloadFraction, double zipf, double shardZipf, List<Hot> hot, @Nullable Quiet quiet) {
+            int count,
+            double preloadFraction,
+            double zipf,
+            double shardZipf,
+            List<Hot> hot,
+            @Nullable Quiet quiet) {
         public Keys {
             hot = Objects.requireNonNullElse(hot, List.of());
             Rules.positive(count, "count");

@@ -94,23 +94,22 @@ public final class ScenarioFile {
 
     private static String describe(JacksonException wrong) {
         String place = wrong.getPath().stream()
-                .map(step -> step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
+                .map(step ->
+                        step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
                 .collect(Collectors.joining())
                 .replaceFirst("^\\.", "");
-        String cause =
-                switch (wrong) {
-                    case UnrecognizedPropertyException unknown ->
-                        "unknown field; the fields here are "
-                                + unknown.getKnownPropertyIds().stream()
-                                        .map(Object::toString)
-                                        .sorted()
-                                        .toList();
-                    case InvalidTypeIdException action ->
-                        "action must be switch, pause, kill, save_disk, partition, hold_seal, clock_skew or"
-                                + " brownout, not " + action.getTypeId();
-                    default ->
-                        wrong.getCause() instanceof Failure refusal ? refusal.getMessage() : wrong.getOriginalMessage();
-                };
+        String cause = switch (wrong) {
+            case UnrecognizedPropertyException unknown ->
+                "unknown field; the fields here are "
+                        + unknown.getKnownPropertyIds().stream()
+                                .map(Object::toString)
+                                .sorted()
+                                .toList();
+            case InvalidTypeIdException action ->
+                "action must be switch, pause, kill, save_disk, partition, hold_seal, clock_skew or" + " brownout, not "
+                        + action.getTypeId();
+            default -> wrong.getCause() instanceof Failure refusal ? refusal.getMessage() : wrong.getOriginalMessage();
+        };
         return place.isEmpty() ? cause : place + ": " + cause;
     }
 }

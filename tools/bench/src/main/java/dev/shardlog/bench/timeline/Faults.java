@@ -78,8 +78,9 @@ public final class Faults {
                 .map(ShardList.ShardView::shard)
                 .collect(Collectors.toSet());
         Plan plan = plan(fault, victims);
-        stage.say().accept(fault.id() + ": " + plan.words() + " "
-                + (names.size() == nodes.all().size() ? "every node" : String.join(", ", names)));
+        stage.say()
+                .accept(fault.id() + ": " + plan.words() + " "
+                        + (names.size() == nodes.all().size() ? "every node" : String.join(", ", names)));
         double fromS = stage.clock().nowS();
         // A partition has two sides, and each drops what it would send.
         List<Node> involved = fault instanceof Event.Partition ? nodes.all() : victims;
@@ -151,7 +152,9 @@ public final class Faults {
                 step.on(some.get(i));
             } catch (IOException | UncheckedIOException | Failure failed) {
                 stage.verdict()
-                        .broken(Promise.FAULTS_ARE_APPLIED, fault.id() + " on " + some.get(i).name() + ": " + failed.getMessage());
+                        .broken(
+                                Promise.FAULTS_ARE_APPLIED,
+                                fault.id() + " on " + some.get(i).name() + ": " + failed.getMessage());
             }
         });
     }

@@ -8,7 +8,7 @@ import java.util.Set;
  * @param recoverS from its end until every shard had taken a write
  * @param shards those whose writer it hit
  */
-public record Hit(String id,  double fromS, double toS, double recoverS, Set<Integer> shards) {
+public record Hit(String id, double fromS, double toS, double recoverS, Set<Integer> shards) {
     public boolean overlaps(double periodFromS, double periodToS) {
         return fromS < periodToS && toS + recoverS > periodFromS;
     }

@@ -60,7 +60,9 @@ final class Mischief {
         RandomGenerator own = stage.random("random switches");
         boolean toObjects = true;
         int number = 0;
-        for (double atS = MEAN_SWITCH_GAP_S; atS < stage.scenario().durationS(); atS += MEAN_SWITCH_GAP_S * own.nextExponential()) {
+        for (double atS = MEAN_SWITCH_GAP_S;
+                atS < stage.scenario().durationS();
+                atS += MEAN_SWITCH_GAP_S * own.nextExponential()) {
             int first = own.nextInt(stage.shards());
             Shards some = own.nextBoolean() ? null : new Shards(first + "-" + own.nextInt(first, stage.shards()));
             String to = toObjects ? ClusterOptions.OBJECTS : ClusterOptions.BROKERS;
@@ -82,7 +84,8 @@ final class Mischief {
             double startS = stage.clock().nowS();
             List<Event> events = new ArrayList<>();
             if (random.nextInt(25) == 0) {
-                events.add(new Event.Kill(id(), startS, null, Event.Fault.ALL, new Pick.All(), 0.5, Event.Kill.SAME, true));
+                events.add(new Event.Kill(
+                        id(), startS, null, Event.Fault.ALL, new Pick.All(), 0.5, Event.Kill.SAME, true));
             } else {
                 for (Role role : roles.subList(0, random.nextInt(2, 5))) {
                     double atS = startS + random.nextDouble();
@@ -96,7 +99,8 @@ final class Mischief {
     }
 
     private boolean survivesLoss(Role role) {
-        return (role != Role.METADATA && role != Role.OBJECT_STORE) || nodes.of(role.label()).size() >= 3;
+        return (role != Role.METADATA && role != Role.OBJECT_STORE)
+                || nodes.of(role.label()).size() >= 3;
     }
 
     private Event diskFault(Role role, double atS) {
@@ -118,14 +122,21 @@ final class Mischief {
             case 0, 1 -> new Event.Pause(id, atS, null, label, pick, forS);
             case 2, 3, 4 -> new Event.Kill(id, atS, null, label, pick, forS / 2, Event.Kill.SAME, random.nextBoolean());
             case 5, 6 -> {
-                List<String> peers = List.of(Event.Fault.ALL, Role.METADATA.label(), Role.WRITER.label(), Role.BROKER.label(), Role.OBJECT_STORE.label());
+                List<String> peers = List.of(
+                        Event.Fault.ALL,
+                        Role.METADATA.label(),
+                        Role.WRITER.label(),
+                        Role.BROKER.label(),
+                        Role.OBJECT_STORE.label());
                 List<String> cutFrom = List.of(peers.get(random.nextInt(peers.size())));
-                yield new Event.Partition(id, atS, null, label, pick, forS, cutFrom, random.nextBoolean() ? "both" : "outbound");
+                yield new Event.Partition(
+                        id, atS, null, label, pick, forS, cutFrom, random.nextBoolean() ? "both" : "outbound");
             }
             case 7 -> new Event.ClockSkew(id, atS, null, label, pick, forS, random.nextLong(-600_000, 600_000));
             case 8 ->
                 role == Role.OBJECT_STORE || role == Role.OBJECT_LOG
-                        ? new Event.Brownout(id, atS, null, Event.Fault.ALL, new Pick.All(), forS, 4.0, 0.1, 0.05, 0.05, forS)
+                        ? new Event.Brownout(
+                                id, atS, null, Event.Fault.ALL, new Pick.All(), forS, 4.0, 0.1, 0.05, 0.05, forS)
                         : new Event.HoldSeal(id, atS, null, Event.Fault.ALL, new Pick.All(), forS, forS);
             default -> {
                 saves.put(role, id);
@@ -148,7 +159,8 @@ final class Mischief {
         }
         boolean green = lastUnwellS - startS < GREEN_LIMIT_S;
         String why = String.join("; ", reasons);
-        stage.verdict().check(Promise.THE_CLUSTER_HEALS, green, () -> "not green after " + GREEN_LIMIT_S + " s: " + why);
+        stage.verdict()
+                .check(Promise.THE_CLUSTER_HEALS, green, () -> "not green after " + GREEN_LIMIT_S + " s: " + why);
         return green;
     }
 

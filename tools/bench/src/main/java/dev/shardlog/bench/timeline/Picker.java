@@ -29,13 +29,12 @@ final class Picker {
 
     private final Stage stage;
     private final Nodes nodes;
-    
+
     private final Map<String, CompletableFuture<List<Node>>> picked = new ConcurrentHashMap<>();
 
     Picker(Stage stage, Nodes nodes) {
         this.stage = stage;
         this.nodes = nodes;
-        
     }
 
     /** Throws a {@link Failure} if there is no such node. */
@@ -83,7 +82,11 @@ final class Picker {
     }
 
     private Set<String> serving(int number) throws InterruptedException {
-        Shard shard = Calls.await(nodes.control().ask(leader().addresses().getFirst(), new MetadataProtocol.FetchState(0), ASK_LIMIT.multipliedBy(4)))
+        Shard shard = Calls.await(nodes.control()
+                        .ask(
+                                leader().addresses().getFirst(),
+                                new MetadataProtocol.FetchState(0),
+                                ASK_LIMIT.multipliedBy(4)))
                 .shard(number);
         Set<String> names = new HashSet<>(shard.replicas());
         names.add(shard.owner());
@@ -99,7 +102,10 @@ final class Picker {
             for (Node member : nodes.of(Role.METADATA.label())) {
                 if (member.isAwake()
                         && Calls.attempt(nodes.control()
-                                        .ask(member.addresses().getFirst(), new MetadataProtocol.ListConditions(), ASK_LIMIT))
+                                        .ask(
+                                                member.addresses().getFirst(),
+                                                new MetadataProtocol.ListConditions(),
+                                                ASK_LIMIT))
                                 .isPresent()) {
                     return member;
                 }

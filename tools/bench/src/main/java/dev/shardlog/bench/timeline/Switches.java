@@ -236,8 +236,13 @@ public final class Switches {
                 order.movedFraction = (double) moved / shards.size();
                 if (now.orderVersion() >= order.version && shards.stream().allMatch(shard -> isOn(shard, order.to()))) {
                     order.doneS = nowS;
-                    stage.say().accept(String.format(
-                            Locale.ROOT, "%d shards are on %s after %.2f s", moved, order.to(), nowS - order.orderedS));
+                    stage.say()
+                            .accept(String.format(
+                                    Locale.ROOT,
+                                    "%d shards are on %s after %.2f s",
+                                    moved,
+                                    order.to(),
+                                    nowS - order.orderedS));
                 }
             }
         }
@@ -249,7 +254,8 @@ public final class Switches {
             return;
         }
         ShardList.SegmentView previous = before.segments().getLast();
-        List<String> ids = now.segments().stream().map(ShardList.SegmentView::id).toList();
+        List<String> ids =
+                now.segments().stream().map(ShardList.SegmentView::id).toList();
         int known = ids.indexOf(previous.id());
         for (int i = known + 1; i < ids.size(); i++) {
             previous = i == 0 ? previous : now.segments().get(i - 1);
@@ -266,10 +272,14 @@ public final class Switches {
     }
 
     private static boolean isOn(ShardList.ShardView shard, String backend) {
-        return shard.settled() && shard.desired().equals(backend) && openOn(shard).equals(backend);
+        return shard.settled()
+                && shard.desired().equals(backend)
+                && openOn(shard).equals(backend);
     }
 
     private static String openOn(ShardList.ShardView shard) {
-        return shard.segments().isEmpty() ? shard.backend() : shard.segments().getLast().backend();
+        return shard.segments().isEmpty()
+                ? shard.backend()
+                : shard.segments().getLast().backend();
     }
 }

@@ -47,8 +47,11 @@ public final class Timeline {
         }
         switch (event) {
             case Event.Switch order -> {
-                stage.say().accept(order.id() + ": switch "
-                        + (order.shards() == null ? "every shard" : "shards " + order.shards().text()) + " to " + order.to());
+                stage.say()
+                        .accept(order.id() + ": switch "
+                                + (order.shards() == null
+                                        ? "every shard"
+                                        : "shards " + order.shards().text()) + " to " + order.to());
                 // An order may be refused for ever, and the end of the run must not wait for that.
                 stage.crew().start(switches.open(order));
             }

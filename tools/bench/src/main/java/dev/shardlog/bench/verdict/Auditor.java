@@ -1,5 +1,7 @@
 package dev.shardlog.bench.verdict;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 import tools.jackson.databind.JsonNode;
 
 /** Feeds the log that the checking consumer reads to the ledgers and the replays, and compares the index at the end. */
@@ -120,7 +121,9 @@ public final class Auditor implements Follower.Audit {
         long found = Calls.insist(() -> stage.api().count(stage.index(), query));
         if (found != expected) {
             stage.verdict()
-                    .broken(Promise.INDEX_EQUALS_REPLAY, "the index has " + found + " " + what + ", the replay " + expected);
+                    .broken(
+                            Promise.INDEX_EQUALS_REPLAY,
+                            "the index has " + found + " " + what + ", the replay " + expected);
         }
     }
 

@@ -19,7 +19,9 @@ public final class Hashes {
     }
 
     public static long of(Write write) {
-        long names = mix(write.index().hashCode() * 31L + write.op().name().hashCode(), write.id().hashCode());
+        long names = mix(
+                write.index().hashCode() * 31L + write.op().name().hashCode(),
+                write.id().hashCode());
         return mix(names, (long) write.doc().length << 32 ^ Bytes.crc32c(write.doc(), 0, write.doc().length));
     }
 }

@@ -57,7 +57,7 @@ public final class Ledger {
     /** Takes the acknowledgement of the first of the writes. The others follow it. */
     public synchronized void acked(Sent sent, long position, long timestamp) {
         sent.position = position;
-        
+
         ackedWrites += sent.count();
         if (position < sent.floor) {
             verdict.broken(
@@ -70,7 +70,6 @@ public final class Ledger {
             meet(position + i, Slots.ACKED, Slots.fingerprint(sent.hashes[i], timestamp));
         }
         ackedEnd = Math.max(ackedEnd, position + sent.count());
-        
     }
 
     /** Notes that these writes will never be acknowledged. */

@@ -63,7 +63,10 @@ public final class Reading {
                 broken(Promise.A_POSITION_HAS_ONE_BACKEND, record, "in segment " + segment + ", which had ended");
             }
         } else if (!record.backend().equals(backend)) {
-            broken(Promise.A_POSITION_HAS_ONE_BACKEND, record, "on " + record.backend() + ", in a segment on " + backend);
+            broken(
+                    Promise.A_POSITION_HAS_ONE_BACKEND,
+                    record,
+                    "on " + record.backend() + ", in a segment on " + backend);
         }
         segmentHash = Hashes.mix(segmentHash + record.timestamp(), hash);
         timestamp = record.timestamp();

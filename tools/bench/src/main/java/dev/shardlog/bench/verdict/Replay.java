@@ -1,5 +1,7 @@
 package dev.shardlog.bench.verdict;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import java.util.ArrayDeque;
@@ -9,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Applies one shard's log to a model of its documents, and judges gets against the states that it passes through.

@@ -11,11 +11,13 @@ public final class Sent {
     final long floor;
 
     long position = UNACKED;
-    
-    /** Neighbours from the same producer, until their order has been compared. */
-    @Nullable Sent previous;
 
-    @Nullable Sent next;
+    /** Neighbours from the same producer, until their order has been compared. */
+    @Nullable
+    Sent previous;
+
+    @Nullable
+    Sent next;
 
     Sent(long[] hashes, long floor) {
         this.hashes = hashes;

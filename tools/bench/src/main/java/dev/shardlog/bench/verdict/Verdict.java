@@ -1,5 +1,7 @@
 package dev.shardlog.bench.verdict;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import static java.util.Objects.requireNonNull;
 
 /** Counts how often each promise was put to the test and how often it broke. Any thread may call. */
 public final class Verdict {

@@ -1,5 +1,7 @@
 package dev.shardlog.node.faults;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.node.Decorator;
 import dev.shardlog.runtime.Address;
@@ -18,7 +20,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 /** Puts one node's loops, networks, S3 calls and disk under the control of {@link Impair} and {@link PowerLoss}. */
 public final class FaultInjector implements Decorator {
@@ -61,13 +62,16 @@ public final class FaultInjector implements Decorator {
             @Override
             public <T> CompletableFuture<T> carry(URI endpoint, Duration timeout, Supplier<CompletableFuture<T>> call) {
                 Address store = new Address(endpoint.getHost(), endpoint.getPort());
-                Supplier<CompletableFuture<T>> silence =
-                        () -> loop.sleep(timeout).thenCompose(woken -> failedFuture(ApiCallTimeoutException.create(timeout.toMillis())));
+                Supplier<CompletableFuture<T>> silence = () -> loop.sleep(timeout)
+                        .thenCompose(woken -> failedFuture(ApiCallTimeoutException.create(timeout.toMillis())));
                 if (latest.impairment().unreachable().contains(store)) {
                     return silence.get();
                 }
                 CompletableFuture<T> answer = call.get();
-                return answer.handleAsync((value, error) -> latest.impairment().unheard().contains(store) ? silence.get() : answer, loop)
+                return answer.handleAsync(
+                                (value, error) ->
+                                        latest.impairment().unheard().contains(store) ? silence.get() : answer,
+                                loop)
                         .thenCompose(Function.identity());
             }
         };

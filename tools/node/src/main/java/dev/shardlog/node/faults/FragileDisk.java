@@ -242,7 +242,8 @@ final class FragileDisk implements Disk {
             file.sync();
             synchronized (FragileDisk.this) {
                 awaitPower();
-                while (!unsynced.changes.isEmpty() && unsynced.changes.getFirst().number() <= covered) {
+                while (!unsynced.changes.isEmpty()
+                        && unsynced.changes.getFirst().number() <= covered) {
                     unsynced.bytes -= unsynced.changes.removeFirst().old().length;
                     unsynced.syncedSize = size;
                 }

@@ -20,7 +20,8 @@ record ImpairedNetwork(Loop loop, Network real, Supplier<Impairment> impairment)
         CompletableFuture<R> result = loop.within(timeout, "a call to " + to, answer);
         Runnable send = () -> {
             if (!impairment.get().unreachable().contains(to)) {
-                BooleanSupplier heard = () -> !result.isDone() && !impairment.get().unheard().contains(to);
+                BooleanSupplier heard =
+                        () -> !result.isDone() && !impairment.get().unheard().contains(to);
                 loop.when(
                         real.call(to, request, timeout, part -> ifHeard(heard, () -> earlyParts.accept(part))),
                         value -> ifHeard(heard, () -> answer.complete(value)),

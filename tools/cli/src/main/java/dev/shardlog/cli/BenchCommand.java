@@ -1,0 +1,75 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.bench.Report;
+import dev.shardlog.bench.Run;
+import dev.shardlog.bench.Site;
+import dev.shardlog.bench.load.MadeUpCatalog;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.ScenarioFile;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "bench", description = "Run a scenario file, check every answer, and report.")
+final class BenchCommand extends Action {
+    @Parameters(paramLabel = "SCENARIO", description = "The scenario file.")
+    private Path file = Path.of("");
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Also write the report to this file.")
+    private @Nullable Path json;
+
+    @Option(
+            names = "--set",
+            paramLabel = "PATH=VALUE",
+            description = "Override a field, as in duration_s=20, cluster.writers=6 or rate=200000 (the peak).")
+    private List<String> overrides = new ArrayList<>();
+
+    @Option(names = "--random-faults", description = "Also draw faults and switches from the scenario's seed.")
+    private boolean randomFaults;
+
+    @Option(
+            names = "--no-cleanup-wait",
+            description = "Do not stay up to 30 s to measure uncollected_fraction, unless a check names it.")
+    private boolean noCleanupWait;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The cluster's first port (default: a free range).")
+    private @Nullable Integer port;
+
+    @Mixin
+    private ClusterAccess access = new ClusterAccess();
+
+    @Override
+    void run(PrintWriter out) throws IOException, InterruptedException {
+        Scenario scenario = ScenarioFile.read(file, overrides);
+        if (access.isRemote() && randomFaults) {
+            throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");
+        }
+        if (json != null) {
+            // A report that cannot be written should show now, not after an hour; nor may an old one pass for new.
+            Files.writeString(json, "{\"passed\": false, \"promises_kept\": false, \"metrics\": {}, \"checks\": []}\n");
+        }
+        Path dir = spec.commandLine().getParseResult().hasMatchedOption("--dir") ? access.dir : null;
+        Report report;
+        try (Site site = access.isRemote()
+                ? Site.running(access.urls(), access.token())
+                : Site.start(scenario, dir, port, randomFaults)) {
+            Run.Options options = new Run.Options(randomFaults, !noCleanupWait);
+            report = Run.execute(scenario, new MadeUpCatalog(scenario.seed()), site, options, out::println);
+        }
+        if (json != null) {
+            Files.writeString(json, report.json());
+        }
+        out.println();
+        report.print(out);
+        exitStatus = report.passed() ? 0 : 1;
+    }
+}
