@@ -100,7 +100,7 @@ final class UpCommand extends Action {
         out.printf("Starting %d nodes in %s...%n", manifest.nodes().size(), folder.dir);
         Health health;
         try {
-            health = cluster.up();
+            health = cluster.up(reasons -> out.println("  not yet: " + reasons));
         } catch (Failure failure) {
             throw new Failure(failure.kind(), failure.getMessage() + "\n'shardlog down' stops any nodes that run.");
         }

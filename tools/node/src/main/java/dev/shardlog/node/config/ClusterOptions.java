@@ -45,7 +45,7 @@ public record ClusterOptions(
     private static final Pattern PERIOD = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
 
     public static final ClusterOptions DEFAULT =
-            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 1, 2, 2, BROKERS, "48h", "local", false);
+            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);

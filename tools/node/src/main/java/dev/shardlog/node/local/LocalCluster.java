@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class LocalCluster {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration GREEN_WAIT = Duration.ofSeconds(20);
+    private static final Duration TELL_GAP = Duration.ofSeconds(10);
     private static final Duration TERM_WAIT = Duration.ofSeconds(3);
     private static final Duration KILL_WAIT = Duration.ofMinutes(1);
 
@@ -101,30 +103,39 @@ public final class LocalCluster {
         return Credentials.node(config.cluster(), secrets.secret(), secrets.token());
     }
 
+    public Health up() throws IOException, InterruptedException {
+        return up(reasons -> {});
+    }
+
     /**
      * Starts whatever is not running, and returns when every shard takes writes and answers queries. It gives the
-     * cluster a little longer to turn green.
+     * cluster a little longer to turn green. If that takes a while, it tells what it is waiting for.
      */
-    public Health up() throws IOException, InterruptedException {
+    public Health up(Consumer<String> waitingFor) throws IOException, InterruptedException {
         Manifest manifest = launch(manifest().nodes().stream().map(Entry::name).toList());
         long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
         for (Entry node : manifest.nodes()) {
             awaitListening(node, deadlineNs);
         }
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
-            long greenByNs = deadlineNs;
+            long lastRedNs = System.nanoTime();
+            long tellAtNs = lastRedNs + TELL_GAP.toNanos();
             while (true) {
                 for (Entry node : manifest.nodes()) {
                     requireRunning(node);
                 }
                 Health health = healthOf(api);
+                String reasons = String.join("; ", health.reasons());
                 long nowNs = System.nanoTime();
                 if (health.status() == Health.Color.RED) {
-                    requireTime(deadlineNs, "the cluster is not ready: " + String.join("; ", health.reasons()));
-                } else if (health.status() == Health.Color.GREEN || nowNs - greenByNs > 0) {
+                    requireTime(deadlineNs, "the cluster is not ready: " + reasons);
+                    lastRedNs = nowNs;
+                } else if (health.status() == Health.Color.GREEN || nowNs - lastRedNs > GREEN_WAIT.toNanos()) {
                     return health;
-                } else if (greenByNs == deadlineNs) {
-                    greenByNs = nowNs + GREEN_WAIT.toNanos();
+                }
+                if (nowNs - tellAtNs > 0) {
+                    waitingFor.accept(reasons);
+                    tellAtNs = nowNs + TELL_GAP.toNanos();
                 }
                 Thread.sleep(POLL.multipliedBy(2));
             }

@@ -8,15 +8,21 @@ import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.reader.LogReader;
 import java.time.Duration;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** An indexer, with the HTTP API beside it. */
 final class IndexerRole {
     /** A get of a document that was just written waits about this long; a shorter pace costs the writers more. */
     private static final Duration READ_PACE = Duration.ofMillis(10);
 
+    /** It advises a module for vector search, which is not used. The field keeps its level from being collected. */
+    private static final Logger VECTOR_ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
+
     private IndexerRole() {}
 
     static void start(Node node, Host host) {
+        VECTOR_ADVICE.setLevel(Level.SEVERE);
         GatewayPart.start(node);
         Runtime jvm = Runtime.getRuntime();
         host.build(() -> new Indexer(

@@ -1,0 +1,182 @@
+package dev.shardlog.cli;
+
+import static dev.shardlog.client.api.HttpApi.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.node.local.Manifest;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Write;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against real processes. */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EndToEndTest {
+    private static final int SHARDS = 4;
+
+    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
+    private static final int PORT = 20100 + 30 * (int) (ProcessHandle.current().pid() % 29);
+
+    @TempDir
+    Path dir;
+
+    private record Outcome(int status, String printed) {}
+
+    private Outcome shardlog(String line) {
+        StringWriter printed = new StringWriter();
+        int status = Shardlog.commandLine()
+                .setOut(new PrintWriter(printed, true))
+                .setErr(new PrintWriter(printed, true))
+                .execute(Stream.concat(Stream.of(line.split(" ")), Stream.of("--dir", dir.toString()))
+                        .toArray(String[]::new));
+        return new Outcome(status, printed.toString());
+    }
+
+    private String succeeds(String line) {
+        Outcome outcome = shardlog(line);
+        assertThat(outcome.status()).as(outcome.printed()).isZero();
+        return outcome.printed();
+    }
+
+    private String fails(String line) {
+        Outcome outcome = shardlog(line);
+        assertThat(outcome.status()).as(outcome.printed()).isNotZero();
+        return outcome.printed();
+    }
+
+    @AfterEach
+    void down() {
+        shardlog("down");
+    }
+
+    @Test
+    void everyWriteSurvivesASwitchThereAndBackAndARestart() throws Exception {
+        succeeds("up --shards " + SHARDS + " --port " + PORT);
+        assertThat(Files.getPosixFilePermissions(Manifest.file(dir)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        Manifest manifest = cluster.manifest();
+        Map<String, Ack> acked = new ConcurrentHashMap<>();
+        try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+            switchUnderLoad(client.newProducer(ProducerOptions.DEFAULT), acked);
+            assertHolds(client.http(), acked);
+        }
+        assertThat(fails("switch --to tape")).contains("tape");
+        assertThat(fails("up --node nobody")).contains("no node 'nobody'");
+
+        cluster.kill("writer-1");
+        succeeds("up --node writer-1");
+        assertThat(cluster.manifest().node("writer-1").pid())
+                .isNotEqualTo(manifest.node("writer-1").pid());
+        String broker = String.valueOf(manifest.node("broker-1").pid());
+        assertThat(new ProcessBuilder("bash", "-c", "kill -STOP " + broker)
+                        .start()
+                        .waitFor())
+                .isZero();
+        assertThat(succeeds("down")).contains("Stopped " + manifest.nodes().size());
+        assertThat(cluster.isRunning()).isFalse();
+        assertThat(fails("status")).contains("is not running");
+
+        assertThat(succeeds("up --shards 9")).contains("keeps the 'shards'");
+        assertThat(succeeds("status")).contains(SHARDS + " on brokers");
+        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
+            assertHolds(api, acked);
+        }
+    }
+
+    @Test
+    void aPortInUseIsNamedAndNothingIsCreated() throws IOException {
+        try (ServerSocket taken = new ServerSocket(PORT + 1, 1, InetAddress.getByName("127.0.0.1"))) {
+            assertThat(fails("up --port " + PORT)).contains("port " + taken.getLocalPort());
+        }
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void aWrongOptionIsNamedAndNothingIsCreated() {
+        assertThat(fails("up --shard 4")).contains("'--shard'", "--shards");
+        assertThat(fails("up --shards many")).contains("'shards' cannot be 'many'");
+        assertThat(fails("up --retention soon")).contains("retention", "soon");
+        assertThat(fails("switch")).contains("--to");
+        assertThat(fails("status")).contains("no cluster in");
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    private void switchUnderLoad(Producer producer, Map<String, Ack> acked) throws InterruptedException {
+        AtomicBoolean writing = new AtomicBoolean(true);
+        Semaphore batches = new Semaphore(0);
+        CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
+            try {
+                while (writing.get()) {
+                    List<Write> writes = IntStream.range(acked.size(), acked.size() + 20)
+                            .mapToObj(number -> Write.upsert("products", "sku-" + number, "{\"stock\": 1}"))
+                            .toList();
+                    List<Ack> acks = producer.append(writes).join();
+                    IntStream.range(0, writes.size())
+                            .forEach(at -> acked.put(writes.get(at).id(), acks.get(at)));
+                    batches.release();
+                }
+            } finally {
+                batches.release(Short.MAX_VALUE);
+            }
+        });
+        for (String backend : List.of("objects", "brokers")) {
+            batches.acquire(20);
+            assertThat(succeeds("switch --to " + backend)).contains("are on " + backend);
+            batches.drainPermits();
+            assertThat(load).isNotDone();
+        }
+        batches.acquire(20);
+        writing.set(false);
+        load.join();
+    }
+
+    /** Each write is in the log once, where its ack said, and in the index; and each shard used both backends. */
+    private static void assertHolds(HttpApi api, Map<String, Ack> acked) {
+        Map<String, Ack> logged = new HashMap<>();
+        await(api.shards()).shards().forEach(shard -> {
+            List<String> backends = new ArrayList<>();
+            for (long from = 0; from < shard.tail(); ) {
+                LogPage page = await(api.read(shard.shard(), from, 1000, Duration.ofSeconds(1)));
+                page.records().forEach(record -> {
+                    Ack ack = new Ack(shard.shard(), record.position(), record.timestamp());
+                    assertThat(logged.put(record.write().id(), ack)).isNull();
+                });
+                backends.add(page.backend());
+                from = page.next();
+            }
+            assertThat(backends).containsSubsequence("brokers", "objects", "brokers");
+        });
+        assertThat(logged).isEqualTo(acked);
+        await(api.refresh("products"));
+        assertThat(await(api.count("products", ""))).isEqualTo(acked.size());
+    }
+}

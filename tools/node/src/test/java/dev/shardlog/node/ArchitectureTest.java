@@ -1,0 +1,119 @@
+package dev.shardlog.node;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.File;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Timer;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Holds the direction in which modules depend on each other. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.shardlog");
+
+    private static String[] packages(String modules) {
+        return Arrays.stream(modules.split(" "))
+                .map(module -> "dev.shardlog." + module + "..")
+                .toArray(String[]::new);
+    }
+
+    /** So the log knows no backend, a backend knows neither the chain nor the other one, and no role knows another. */
+    @ParameterizedTest(name = "{0} uses only {1}")
+    @CsvSource(delimiter = '|', textBlock = """
+            runtime     | runtime
+            host        | runtime
+            protocol    | runtime
+            loglet      | runtime
+            bucket      | runtime
+            log         | runtime protocol loglet
+            cluster     | runtime protocol loglet log
+            reader      | runtime protocol loglet log cluster
+            search      | runtime protocol loglet log cluster
+            client      | runtime protocol host
+            broker      | runtime loglet
+            objectlog   | runtime loglet bucket
+            objectstore | runtime host bucket
+            metadata    | runtime protocol loglet log cluster
+            coordinator | runtime protocol loglet log cluster
+            writer      | runtime protocol loglet log cluster reader
+            indexer     | runtime protocol loglet log cluster reader search bucket
+            gateway     | runtime protocol loglet log cluster reader search host client
+            """)
+    void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages(module))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("dev.shardlog..")
+                        .and(resideInAnyPackage(packages(module + " " + allowed))
+                                .negate()))
+                .check(CLASSES);
+    }
+
+    @Test
+    void modulesFormNoCycle() {
+        slices().matching("dev.shardlog.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void onlyTheIndexerKnowsLucene() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("indexer"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.lucene..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolCodeOwnsNoThreadsSocketsFilesOrClocks() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        packages(
+                                "runtime protocol loglet log cluster reader search broker objectlog metadata coordinator writer"))
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
+                        .or(belongToAnyOf(
+                                Thread.class,
+                                Timer.class,
+                                Executors.class,
+                                ExecutorService.class,
+                                ForkJoinPool.class,
+                                File.class,
+                                SecureRandom.class,
+                                ThreadLocalRandom.class)))
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .orShould()
+                .callMethod(Clock.class, "systemUTC")
+                .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .callMethod(UUID.class, "randomUUID")
+                .check(CLASSES);
+    }
+}
