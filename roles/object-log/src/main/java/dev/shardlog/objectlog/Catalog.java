@@ -97,7 +97,11 @@ final class Catalog {
                 garbage.add(object.key);
             }
         });
-        if (extents.all().isEmpty()) {
+        dropIfEmpty(segment);
+    }
+
+    private void dropIfEmpty(SegmentId segment) {
+        if (extents(segment).all().isEmpty()) {
             segments.remove(segment);
             endedAtNs.remove(segment);
         }
@@ -115,7 +119,7 @@ final class Catalog {
             segments.values()
                     .forEach(extents ->
                             extents.removeIf(extent -> gone.contains(extent.object().sequence), extent -> {}));
-            endedAtNs.clear();
+            List.copyOf(segments.keySet()).forEach(this::dropIfEmpty);
         }
     }
 

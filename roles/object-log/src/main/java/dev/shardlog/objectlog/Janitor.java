@@ -51,7 +51,7 @@ final class Janitor {
     void start() {
         repeat(this::deleteGarbage);
         repeat(this::sweepIfDue);
-        repeat(this::compact);
+        loop.schedule(PAUSE, this::compact);
         repeat(packs::round);
     }
 
@@ -85,25 +85,14 @@ final class Janitor {
     }
 
     /** Goes on without a pause for as long as there is a backlog. */
-    private CompletableFuture<Done> compact() {
+    private void compact() {
         CompletableFuture<Integer> stored = completedFuture(0);
         for (Catalog catalog : surveys.catalogs()) {
             if (!catalog.endedAtNs().isEmpty() && context.looksAfter(catalog.incarnation())) {
                 stored = stored.thenCompose(before -> compactor.round(catalog).thenApply(more -> before + more));
             }
         }
-        CompletableFuture<Done> finished = new CompletableFuture<>();
-        loop.when(
-                stored,
-                count -> {
-                    if (count == 0) {
-                        finished.complete(Done.DONE);
-                    } else {
-                        loop.when(compact(), finished::complete, finished::completeExceptionally);
-                    }
-                },
-                finished::completeExceptionally);
-        return finished;
+        loop.when(stored, count -> loop.schedule(count == 0 ? PAUSE : Duration.ZERO, this::compact), loop::fail);
     }
 
     /** Looks for uploads that landed late, and for incarnations that have lost their service. */

@@ -11,16 +11,16 @@ import java.util.regex.Pattern;
  * Names in the bucket. Numbers are fixed-width hexadecimal, so keys sort as their numbers do.
  *
  * <pre>
- * fences/INCARNATION                           never deleted
- * log/INCARNATION/o-SEQUENCE                   a shared object
- * log/INCARNATION/d-FIRST-LAST                 a directory: the tables of shared objects in that range of sequences
- * packs/SHARD/EPOCH-NUMBER-NEXT-EPOCH-NUMBER-OFFSET-NONCE   a pack, by where it stops and then where it starts
- * probe                                        put by a stalled service, to learn that the store is back
+ * log/shared/INCARNATION/o-SEQUENCE     a shared object
+ * log/shared/INCARNATION/d-FIRST-LAST   a directory: the tables of shared objects in that range of sequences
+ * log/packs/SHARD/STOP-START-NONCE      a pack; STOP and START are each EPOCH-NUMBER-OFFSET
+ * fences/INCARNATION                    never deleted
+ * probe                                 put by a stalled service, to learn that the store is back
  * </pre>
  */
 final class Keys {
-    static final String LOG = "log/";
-    static final String PACKS = "packs/";
+    static final String LOG = "log/shared/";
+    static final String PACKS = "log/packs/";
     static final String PROBE = "probe";
 
     private static final HexFormat HEX = HexFormat.of();

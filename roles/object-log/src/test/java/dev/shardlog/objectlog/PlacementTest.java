@@ -1,0 +1,83 @@
+package dev.shardlog.objectlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.TestAppender;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    private final Scene scene = new Scene(3, ObjectTuning.DEFAULT);
+
+    private Map<String, Integer> spread() {
+        Map<String, Integer> counts = new TreeMap<>();
+        IntStream.range(0, 256).forEach(shard -> counts.merge(scene.placed(shard), 1, Integer::sum));
+        return counts;
+    }
+
+    @Test
+    void shardsAreSpreadEvenlyAndOnlyADeadServicesMove() {
+        assertThat(spread().values()).containsExactly(86, 85, 85);
+        scene.services.kill("log-1");
+        scene.pass(10);
+        assertThat(spread().values()).containsExactly(129, 127);
+        assertThat(IntStream.range(0, 256).filter(shard -> shard % 3 != 1))
+                .allMatch(shard -> scene.placed(shard).equals(Services.name(shard % 3)));
+    }
+
+    @Test
+    void aWriterLeavesASilentServiceWithinASecondAndReturnsSlowly() {
+        TestAppender appender = scene.open(0);
+        scene.write(1, appender);
+        scene.services.node("log-0").pause();
+        appender.appendBlocks(1);
+        assertThat(scene.millisFor(
+                        () -> scene.until("a move", () -> !scene.placed(0).equals("log-0"))))
+                .isBetween(700L, 1000L);
+        appender.close();
+
+        scene.pass(5000);
+        scene.services.node("log-0").resume();
+        assertThat(scene.millisFor(
+                        () -> scene.until("a return", () -> scene.placed(0).equals("log-0"))))
+                .isBetween(1000L, 4000L);
+    }
+
+    @Test
+    void aSlowStoreIsNotADeadService() {
+        SimBucket.Latency slow = new SimBucket.Latency(1500, 2000);
+        scene.bucket.setSpeed(new SimBucket.Speed(slow, slow, slow, 0));
+        TestAppender appender = scene.open(0);
+        scene.world.always(() -> assertThat(scene.placed(0)).isEqualTo("log-0"));
+        scene.write(10, appender);
+        assertThat(appender.broken()).isNull();
+    }
+
+    @Test
+    void aWriterLeavesAServiceThatCannotReachTheStoreUntilItCan() {
+        SimBucket.Rule cut = scene.bucket.refuse(call -> call.node().equals("log-0"));
+        TestAppender appender = scene.open(0);
+        appender.appendBlocks(1);
+        scene.until("a move", () -> !scene.placed(0).equals("log-0"));
+        appender.close();
+        scene.pass(20_000);
+        assertThat(scene.placed(0)).isNotEqualTo("log-0");
+        assertThat(scene.registry.condition("log-0").waitingFor()).contains("object store");
+
+        cut.lift();
+        scene.until(
+                "a return",
+                () -> scene.placed(0).equals("log-0")
+                        && scene.registry.condition("log-0").ready());
+    }
+
+    @Test
+    void thereIsNoPlaceWhileEveryServiceIsDown() {
+        IntStream.range(0, 3).forEach(index -> scene.services.kill(Services.name(index)));
+        scene.pass(10);
+        assertThat(scene.writer.place(0)).isEmpty();
+    }
+}
