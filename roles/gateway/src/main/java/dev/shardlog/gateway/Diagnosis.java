@@ -97,9 +97,9 @@ final class Diagnosis {
                 reasons.add(node.name() + ": " + node.waitingFor());
             }
         }
-        long exposed = segmentsShortOfCopies();
-        if (exposed > 0) {
-            reasons.add("segments with a copy on a broker that is down or has restarted: " + exposed);
+        List<Integer> exposed = shardsWhere(this::isShortOfCopies);
+        if (!exposed.isEmpty()) {
+            reasons.add("new writes get fewer than three copies in " + describe(exposed));
         }
         return new Health(
                 red ? Health.Color.RED : reasons.isEmpty() ? Health.Color.GREEN : Health.Color.YELLOW, reasons);
@@ -137,12 +137,10 @@ final class Diagnosis {
                                         || condition(replica.name()).figures().getOrDefault("serving", 0L) == 1));
     }
 
-    /** A restarted broker may have lost anything, so its copies count only once they are recorded under its new run. */
-    private long segmentsShortOfCopies() {
-        return state.shards().stream()
-                .flatMap(shard -> shard.chain().segments().stream())
-                .filter(segment -> segment.placement().holders().stream().anyMatch(this::isFormerBroker))
-                .count();
+    /** Brokers report the ended segments that they lack. An open one shows here before any heartbeat can say so. */
+    private boolean isShortOfCopies(Shard shard) {
+        Segment open = shard.chain().open();
+        return open != null && open.placement().holders().stream().anyMatch(this::isFormerBroker);
     }
 
     private boolean isFormerBroker(Placement.Holder holder) {

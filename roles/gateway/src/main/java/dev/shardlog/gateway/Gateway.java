@@ -50,6 +50,7 @@ public final class Gateway implements HttpServer.Handler {
         WriteEndpoints writes = new WriteEndpoints(loop, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
+        SwitchEndpoint switches = new SwitchEndpoint(metadata, surveyor, new TargetCheck(loop, cluster));
         ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload);
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload);
         SearchEndpoints documents = new SearchEndpoints(metadata, search);
@@ -62,7 +63,7 @@ public final class Gateway implements HttpServer.Handler {
 
         routes.add("GET /_log/routes", shards::routes);
         routes.add("GET /_log/shards", shards::list, "tails");
-        routes.addWithBody("POST /_log/switch", shards::orderSwitch);
+        routes.addWithBody("POST /_log/switch", switches::order);
         routes.add("GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
         routes.add("GET /_log/shards/{shard}/_digest", documents::digest);
 

@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** The body of a request that steers the cluster. It is small, so it is parsed on the loop. */
+/** A body that holds no documents. It is small, so it is parsed on the loop. */
 final class JsonBody {
     static final int MAX_BYTES = 256 << 10;
 
@@ -44,6 +44,14 @@ final class JsonBody {
             throw Failure.invalid("'" + field + "' must be given, as a string");
         }
         return object.path(field).stringValue();
+    }
+
+    List<String> texts(String field) {
+        JsonNode list = object.path(field);
+        if (!list.isArray() || !list.valueStream().allMatch(JsonNode::isString)) {
+            throw Failure.invalid("'" + field + "' must be given, as an array of strings");
+        }
+        return list.valueStream().map(JsonNode::stringValue).toList();
     }
 
     long number(String field) {

@@ -3,6 +3,7 @@ package dev.shardlog.gateway;
 import dev.shardlog.client.Router;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Preflight;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
@@ -74,6 +75,11 @@ final class NetworkCalls implements ClusterCalls {
     @Override
     public CompletableFuture<?> ping(Address writer, Duration timeout) {
         return network.call(writer, new Routes.Lookup(), timeout);
+    }
+
+    @Override
+    public CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit) {
+        return network.call(writer, new Preflight(backend, (int) limit.toMillis()), limit.plusSeconds(1));
     }
 
     @Override

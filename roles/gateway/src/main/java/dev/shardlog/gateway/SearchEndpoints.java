@@ -3,7 +3,6 @@ package dev.shardlog.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiError;
-import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.HttpServer.Reply;
@@ -13,8 +12,6 @@ import dev.shardlog.search.SearchClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** Documents and search. The search client reads the bodies and words the answers. */
 final class SearchEndpoints {
@@ -54,19 +51,11 @@ final class SearchEndpoints {
     }
 
     private static List<String> idsOf(byte[] body) {
-        try {
-            JsonNode request = ApiJson.MAPPER.readTree(body);
-            JsonNode ids = request.path("ids");
-            if (request.size() != 1
-                    || !ids.isArray()
-                    || ids.size() > MOST_IDS
-                    || !ids.valueStream().allMatch(JsonNode::isString)) {
-                throw Failure.invalid("_mget takes {\"ids\": [...]}, with up to " + MOST_IDS + " strings");
-            }
-            return ids.valueStream().map(JsonNode::stringValue).toList();
-        } catch (JacksonException malformed) {
-            throw Failure.invalid("malformed JSON: " + malformed.getOriginalMessage());
+        List<String> ids = JsonBody.parse(body, "ids").texts("ids");
+        if (ids.isEmpty() || ids.size() > MOST_IDS) {
+            throw Failure.invalid("_mget takes 1 to " + MOST_IDS + " ids, not " + ids.size());
         }
+        return ids;
     }
 
     CompletableFuture<Reply> refresh(ApiCall call) {

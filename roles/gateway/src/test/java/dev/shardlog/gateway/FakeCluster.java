@@ -54,6 +54,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     final Map<Integer, List<LogRecord>> logs = new TreeMap<>();
     final Map<String, Condition> conditions = new TreeMap<>();
+    final Set<String> failingTrials = new TreeSet<>();
     final Set<String> silent = new TreeSet<>();
     final Map<Address, String> metadataWaits = new LinkedHashMap<>();
     final Deque<Runnable> beforeCommits = new ArrayDeque<>();
@@ -245,7 +246,22 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     @Override
     public CompletableFuture<?> ping(Address writer, Duration timeout) {
-        return later(!silent.contains(writer.host()), () -> Done.DONE);
+        return later(true, () -> {
+            if (silent.contains(writer.host())) {
+                throw Failure.unknown("no answer in time");
+            }
+            return Done.DONE;
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit) {
+        return later(true, () -> {
+            if (failingTrials.contains(writer.host())) {
+                throw Failure.unknown("the trial timed out");
+            }
+            return Done.DONE;
+        });
     }
 
     @Override

@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Health.Color;
 import dev.shardlog.client.api.Status;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -39,19 +36,14 @@ class HealthTest {
     }
 
     @Test
-    void aRestartedBrokerKeepsItYellowUntilItsCopiesAreRecordedAgain() {
+    void aRestartedBrokerKeepsItYellowUntilNoOpenSegmentNamesItsOldRun() {
         served.change(cluster -> cluster.down("broker-1"));
         assertHealth(Color.YELLOW, "broker-1 is down");
         served.change(cluster -> cluster.join("broker-1", Role.BROKER));
-        assertHealth(Color.YELLOW, "has restarted: 4");
+        assertHealth(Color.YELLOW, "fewer than three copies in shards 0-3");
         served.change(cluster -> {
             for (int shard = 0; shard < FakeCluster.SHARDS; shard++) {
                 cluster.cut(shard, "brokers");
-                List<Segment> chain = cluster.state.shard(shard).chain().segments();
-                cluster.apply(new Command.Relocate(
-                        chain.getFirst().id(),
-                        chain.getFirst().placement(),
-                        chain.getLast().placement()));
             }
         });
         assertHealth(Color.GREEN);

@@ -122,6 +122,21 @@ class ShardsTest {
     }
 
     @Test
+    void aTargetIsRefusedOnlyIfNoWriterThatAnswersCanUseIt() {
+        served.change(cluster -> {
+            cluster.silent.add("writer-1");
+            cluster.failingTrials.add("writer-2");
+        });
+        order("{'to': 'objects'}").isRefusal(409, "writer-2 cannot use backend 'objects': the trial timed out");
+        assertNothingWasOrdered();
+
+        served.change(cluster -> cluster.silent.clear());
+        assertThat(order("{'to': 'objects'}").status()).isEqualTo(202);
+        served.change(cluster -> cluster.silent.addAll(List.of("writer-1", "writer-2")));
+        assertThat(order("{'to': 'brokers'}").status()).isEqualTo(202);
+    }
+
+    @Test
     void refusesAMalformedOrder() {
         order("{}").isRefusal(400, "'to' must be given");
         order("{'to': 'tape'}").isRefusal(400, "brokers, objects");
