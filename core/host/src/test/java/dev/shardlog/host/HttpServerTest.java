@@ -72,7 +72,7 @@ class HttpServerTest implements HttpServer.Handler {
     }
 
     private Socket send(String requests) throws IOException {
-        Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), server.port());
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
         socket.getOutputStream().write(requests.getBytes(UTF_8));
         return socket;
     }

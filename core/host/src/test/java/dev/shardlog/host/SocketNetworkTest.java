@@ -174,7 +174,7 @@ class SocketNetworkTest {
         byte[] requestFirst = {0, 0, 0, 11, 1, 2, 0, 0, 0, 0, 0, 0, 0, 1, 0};
         byte[] noBody = {0, 0, 0, 11, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0};
         for (byte[] malformed : List.of(tooLong, otherVersion, requestFirst, noBody)) {
-            try (Socket socket = new Socket(InetAddress.getByName(address.host()), address.port())) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
                 socket.getOutputStream().write(malformed);
                 assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(200);
             }

@@ -114,7 +114,7 @@ class EndToEndTest {
 
     @Test
     void aPortInUseIsNamedAndNothingIsCreated() throws IOException {
-        try (ServerSocket taken = new ServerSocket(PORT + 1, 1, InetAddress.getByName("127.0.0.1"))) {
+        try (ServerSocket taken = new ServerSocket(PORT + 1, 1, InetAddress.getLoopbackAddress())) {
             assertThat(fails("up --port " + PORT)).contains("port " + taken.getLocalPort());
         }
         assertThat(dir).isEmptyDirectory();
