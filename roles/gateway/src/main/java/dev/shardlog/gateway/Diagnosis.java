@@ -140,14 +140,12 @@ final class Diagnosis {
     /** Brokers report the ended segments that they lack. An open one shows here before any heartbeat can say so. */
     private boolean isShortOfCopies(Shard shard) {
         Segment open = shard.chain().open();
-        return open != null && open.placement().holders().stream().anyMatch(this::isFormerBroker);
+        return open != null && open.placement().holders().stream().anyMatch(this::isAbsentBroker);
     }
 
-    private boolean isFormerBroker(Placement.Holder holder) {
+    private boolean isAbsentBroker(Placement.Holder holder) {
         Member member = state.members().get(holder.name());
-        return member != null
-                && member.role() == Role.BROKER
-                && (!member.up() || member.incarnation() != holder.incarnation());
+        return member != null && member.role() == Role.BROKER && !member.up();
     }
 
     private Condition condition(String node) {
