@@ -29,11 +29,6 @@ final class DataFile {
     long deadBytes;
     long shrunkNs;
 
-    /** Scattered reads since it was last prefetched. */
-    long seeks;
-
-    boolean prefetched;
-
     /** How many workers are using it. It is neither deleted nor recycled under them. */
     int pins;
 

@@ -37,12 +37,10 @@ final class Reads {
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Deque<Read> waiting = new ArrayDeque<>();
     private final Trigger dispatch;
-    private final Prefetcher prefetcher;
 
     Reads(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
         this.loop = loop;
         this.catalog = catalog;
-        this.prefetcher = new Prefetcher(loop, disk, tuning);
         this.dispatch = new Trigger(loop, Duration.ZERO, this::dispatch);
         for (int lane = 0; lane < LANES; lane++) {
             idle.add(new Lane(loop.worker("read-" + lane), new Gather(disk, tuning.ioBytes())));
@@ -86,11 +84,7 @@ final class Reads {
                 break;
             }
             long to = Math.min(read.limit(), extent.intact().reachFrom(offset));
-            DataFile file = catalog.file(extent.file);
-            wants.add(new Gather.Want(extent.snapshot(), offset, to, file.open));
-            double share = Math.min(
-                    (double) (to - offset) / (extent.to - extent.from), (double) read.maxBytes() / extent.blockBytes);
-            prefetcher.count(file, Math.round(share * extent.runCount));
+            wants.add(new Gather.Want(extent.snapshot(), offset, to, catalog.file(extent.file).open));
             bytes += extent.from == offset ? extent.blockBytes : 0;
             offset = to;
         }
