@@ -140,12 +140,14 @@ final class Diagnosis {
     /** Brokers report the ended segments that they lack. An open one shows here before any heartbeat can say so. */
     private boolean isShortOfCopies(Shard shard) {
         Segment open = shard.chain().open();
-        return open != null && open.placement().holders().stream().anyMatch(this::isAbsentBroker);
+        return open != null && open.placement().holders().stream().anyMatch(this::isFormerBroker);
     }
 
-    private boolean isAbsentBroker(Placement.Holder holder) {
+    private boolean isFormerBroker(Placement.Holder holder) {
         Member member = state.members().get(holder.name());
-        return member != null && member.role() == Role.BROKER && !member.up();
+        return member != null
+                && member.role() == Role.BROKER
+                && (!member.up() || member.incarnation() != holder.incarnation());
     }
 
     private Condition condition(String node) {
