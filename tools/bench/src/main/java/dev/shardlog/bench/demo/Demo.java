@@ -36,7 +36,7 @@ public final class Demo {
             {"name": "demo", "seed": 1, "duration_s": 32,
              "cluster": {"shards": 16, "metadata": 3, "coordinators": 1, "writers": 2, "brokers": 3, "object_logs": 1,
                          "object_stores": 1, "indexers": 2, "replicas": 2, "retention": "10s", "object_latency": "s3"},
-             "rate": [[0, 0.1], [6, 1]],
+             "rate": [[0, 0.1], [4, 1]],
              "keys": {"count": 1, "preload_fraction": 1, "zipf": 0.8, "shard_zipf": 0.1},
              "sizes": {"upsert": {"median": 800, "sigma": 0.6, "min": 200, "max": 16384},
                        "set": {"median": 60, "sigma": 0.3, "min": 40, "max": 200},
@@ -46,7 +46,7 @@ public final class Demo {
                 "timeout_ms": 3000, "backoff_ms": 100, "backoff_max_ms": 2000, "jitter": true},
                {"name": "tills", "count": 20, "share": 0.2, "batch": 2, "mix": {"add": 1},
                 "timeout_ms": 1000, "resend_acked_fraction": 0.02}],
-             "queries": {"rate": [[0, 0.1], [6, 1]], "mix": {"get": 0.3, "read_own_write": 0.1, "filter": 0.2, "text": 0.4}},
+             "queries": {"rate": [[0, 0.1], [4, 1]], "mix": {"get": 0.3, "read_own_write": 0.1, "filter": 0.2, "text": 0.4}},
              "consumers": [{"name": "warehouse", "lag": [{"from_s": 8, "to_s": 26, "speed": 0}]}],
              "timeline": [{"id": "there", "at_s": 12, "action": "switch", "to": "objects"},
                           {"id": "back", "at_s": 23, "action": "switch", "to": "brokers"}]}""";
@@ -76,7 +76,7 @@ public final class Demo {
                 MOST_WRITES_PER_S, WRITES_PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
         Scenario scenario = ScenarioFile.parse(
                 SCENARIO,
-                List.of("keys.count=" + products, "rate=" + rate, "queries.rate=[[0, 5], [6, " + rate / 40 + "]]"));
+                List.of("keys.count=" + products, "rate=" + rate, "queries.rate=[[0, 5], [4, " + rate / 40 + "]]"));
         ClusterOptions cluster = Site.optionsOf(scenario);
         line("shardlog demo: move a live search database's write-ahead log to object storage, and back.");
         heading("Starting a cluster");
@@ -90,7 +90,9 @@ public final class Demo {
         line("  The object store is a local disk, slowed to S3's pace: a PUT takes 80 ms, and 250 ms at p99.");
         Report report;
         try (Site site = Site.start(scenario, null, port, false)) {
-            heading("Loading %,d products, then %,d writes and %,d queries a second", products, rate, rate / 40);
+            heading(
+                    "Loading %,d products, then rising to %,d writes and %,d queries a second",
+                    products, rate, rate / 40);
             report = Run.execute(scenario, catalog, site, new Run.Options(false, false), out::println);
             heading("Some searches");
             RandomGenerator random = new SplittableRandom(SEED);

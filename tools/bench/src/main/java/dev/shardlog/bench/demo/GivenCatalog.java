@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Somebody's own products. Each keeps its fields, and gets a title, a price and a stock count if it lacks them. */
 final class GivenCatalog implements Catalog {
     private final List<String> ids = new ArrayList<>();
+    private final List<Double> prices = new ArrayList<>();
     private final List<byte[]> documents = new ArrayList<>();
     private final List<List<String>> titles = new ArrayList<>();
     private final List<String> categories = new ArrayList<>();
@@ -32,12 +33,13 @@ final class GivenCatalog implements Catalog {
                 product.set("title", product.path("name").isString() ? product.path("name") : firstText);
             }
             if (!product.path("price").isNumber()) {
-                product.put("price", random.nextInt(100, 50_000) / 100.0);
+                product.put("price", random.nextInt(500, 8_000) / 100.0);
             }
             if (!product.path("stock").isInt()) {
                 product.put("stock", random.nextInt(100));
             }
             ids.add(id);
+            prices.add(product.path("price").asDouble());
             documents.add(ApiJson.encode(product));
             titles.add(Arrays.stream(product.path("title")
                             .asString()
@@ -66,6 +68,11 @@ final class GivenCatalog implements Catalog {
     @Override
     public byte[] document(int product, int bytes, RandomGenerator random) {
         return documents.get(product);
+    }
+
+    @Override
+    public int cents(int product, RandomGenerator random) {
+        return (int) Math.max(0, prices.get(product) * random.nextDouble(80, 110));
     }
 
     @Override

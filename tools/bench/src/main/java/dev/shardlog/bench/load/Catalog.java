@@ -12,6 +12,9 @@ public interface Catalog {
     /** A whole document, with a {@code price} and a {@code stock}. It has about {@code bytes} if it is made up. */
     byte[] document(int product, int bytes, RandomGenerator random);
 
+    /** A new price for a product. */
+    int cents(int product, RandomGenerator random);
+
     /** The {@code mappings} of the index, as JSON. */
     String mappings();
 

@@ -42,8 +42,7 @@ final class Fields {
         return (value >= 10 ? number(value / 10) : this).raw((char) ('0' + value % 10));
     }
 
-    Fields price(RandomGenerator random) {
-        int cents = random.nextInt(100, 50_000);
+    Fields price(int cents) {
         return number(cents / 100).raw('.').number(cents / 10 % 10).number(cents % 10);
     }
 

@@ -56,7 +56,7 @@ public final class MadeUpCatalog implements Catalog {
 
     @Override
     public byte[] document(int product, int bytes, RandomGenerator random) {
-        Fields fields = new Fields(bytes).raw(PRICE).price(random);
+        Fields fields = new Fields(bytes).raw(PRICE).price(cents(product, random));
         fields.raw(STOCK).number(random.nextInt(100));
         fields.raw(CATEGORY).number(random.nextInt(CATEGORIES));
         fields.raw(TITLE).raw(word(random));
@@ -64,6 +64,11 @@ public final class MadeUpCatalog implements Catalog {
             fields.raw(' ').raw(word(random));
         }
         return fields.raw(FILLER).fill(random);
+    }
+
+    @Override
+    public int cents(int product, RandomGenerator random) {
+        return random.nextInt(100, 50_000);
     }
 
     @Override

@@ -122,7 +122,7 @@ public final class Workload {
         Write write = switch (op) {
             case UPSERT -> Write.of(op, index, id, catalog.document(product, size(op, random), random));
             case SET -> {
-                Fields fields = new Fields(size(op, random)).raw(PRICE).price(random);
+                Fields fields = new Fields(size(op, random)).raw(PRICE).price(catalog.cents(product, random));
                 yield Write.of(op, index, id, fields.raw(NOTE).fill(random));
             }
             case ADD -> {

@@ -185,7 +185,7 @@ public record Measures(
     private Map<String, Double> steady(double fromS, double toS) {
         Map<String, List<Double>> moments = new TreeMap<>();
         double spanS = BEFORE_SEAL_S + AFTER_SEAL_S;
-        for (double nextS = fromS; nextS + spanS <= toS; nextS += spanS) {
+        for (double nextS = fromS; nextS + spanS <= toS; nextS++) {
             double startS = nextS;
             if (hits.stream().noneMatch(hit -> hit.overlaps(startS, startS + spanS))) {
                 switches.soleBackend(startS - AFTER_SEAL_S, startS + spanS + BEFORE_SEAL_S)

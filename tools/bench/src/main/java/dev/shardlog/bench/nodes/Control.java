@@ -4,11 +4,11 @@ import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +24,7 @@ public final class Control implements AutoCloseable {
     }
 
     public <R> CompletableFuture<R> ask(Address node, Request<R> request, Duration timeout) {
-        return CompletableFuture.supplyAsync(() -> network.call(node, request, timeout), loop)
-                .thenCompose(Function.identity());
+        return Done.now().thenComposeAsync(onLoop -> network.call(node, request, timeout), loop);
     }
 
     @Override

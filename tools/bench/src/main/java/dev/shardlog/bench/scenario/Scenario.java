@@ -1,5 +1,6 @@
 package dev.shardlog.bench.scenario;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import java.util.List;
@@ -101,7 +102,9 @@ public record Scenario(
     }
 
     /** Shards that get only a trickle. */
-    public record Quiet(Shards shards, double writesPerSEach) {
+    public record Quiet(
+            Shards shards,
+            @JsonProperty("writes_per_s_each") double writesPerSEach) {
         public Quiet {
             Rules.present(shards, "shards");
             Rules.notNegative(writesPerSEach, "writes_per_s_each");

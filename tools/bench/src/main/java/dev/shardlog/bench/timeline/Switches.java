@@ -80,7 +80,7 @@ public final class Switches {
     private final List<Join> joins = new ArrayList<>();
     /** For each shard, the order that last named it. */
     private final Map<Integer, Order> latest = new HashMap<>();
-    /** For each shard and backend, the order that last turned the shard toward that backend. */
+    /** For each shard and backend, the order that sends the shard there, until it has joined. */
     private final Map<String, Order> causes = new HashMap<>();
 
     private final Semaphore wake = new Semaphore(0);
@@ -261,7 +261,7 @@ public final class Switches {
             previous = i == 0 ? previous : now.segments().get(i - 1);
             String to = now.segments().get(i).backend();
             if (!to.equals(previous.backend())) {
-                Order cause = causes.get(now.shard() + " " + to);
+                Order cause = causes.remove(now.shard() + " " + to);
                 Long endedAt = previous.endedAt();
                 double sealS = endedAt == null ? nowS : stage.clock().ofWallMicros(endedAt);
                 // The writer's clock may be skewed. If its time is impossible, the time of this poll is the best known.

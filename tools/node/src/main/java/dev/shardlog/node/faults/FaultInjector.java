@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
@@ -69,10 +68,8 @@ public final class FaultInjector implements Decorator {
                 }
                 CompletableFuture<T> answer = call.get();
                 return answer.handleAsync(
-                                (value, error) ->
-                                        latest.impairment().unheard().contains(store) ? silence.get() : answer,
-                                loop)
-                        .thenCompose(Function.identity());
+                                (value, error) -> latest.impairment().unheard().contains(store), loop)
+                        .thenCompose(lost -> lost ? silence.get() : answer);
             }
         };
     }

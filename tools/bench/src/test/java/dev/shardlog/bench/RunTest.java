@@ -1,0 +1,56 @@
+package dev.shardlog.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.bench.load.MadeUpCatalog;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.ScenarioFile;
+import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.Verdict;
+import dev.shardlog.client.api.ApiJson;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes, with faults. Only the promises that do not depend on this machine's speed are asserted. */
+class RunTest {
+    private static final String TIMELINE = """
+            timeline=[
+              {"id": "saved", "at_s": 0, "action": "save_disk", "role": "broker", "pick": {"shard": 0}},
+              {"id": "frozen", "at_s": 1, "action": "pause", "role": "writer", "pick": {"shard": 0}, "for_s": 2},
+              {"id": "slow", "at_s": 1, "action": "hold_seal", "for_s": 1, "delay_s": 0.5},
+              {"id": "there", "at_s": 1.2, "action": "switch", "to": "objects"},
+              {"id": "cut", "at_s": 3, "action": "partition", "role": "object-log", "pick": "all", "cut_from": ["object-store"], "for_s": 0.5},
+              {"id": "old", "at_s": 4, "action": "kill", "role": "broker", "pick": {"same_as": "saved"}, "disk": "saved", "lose_unsynced": true},
+              {"id": "back", "at_s": 5, "action": "switch", "to": "brokers"}]""";
+
+    @Test
+    void aSwitchThereAndBackUnderFaultsKeepsEveryPromise(@TempDir Path dir) throws Exception {
+        Scenario scenario = ScenarioFile.read(
+                Path.of("../../scenarios/smoke.json"),
+                List.of(
+                        "cluster={\"shards\": 4, \"metadata\": 1, \"writers\": 2, \"indexers\": 1}",
+                        "duration_s=6",
+                        "rate=200",
+                        "keys.count=200",
+                        "queries.rate=[[0, 10]]",
+                        "checks=[]",
+                        "consumers.0.lag.0.to_s=5",
+                        TIMELINE));
+        Report report;
+        try (Site site = Site.start(scenario, dir, null, false)) {
+            report = Run.execute(scenario, new MadeUpCatalog(1), site, new Run.Options(false, false), line -> {});
+        }
+        assertThat(report.promises())
+                .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
+                .allSatisfy(outcome -> assertThat(outcome.examples()).isEmpty());
+        assertThat(report.promises())
+                .filteredOn(outcome -> outcome.tested() > 0)
+                .extracting(Verdict.Outcome::promise)
+                .contains(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, Promise.CONSUMERS_AGREE, Promise.INDEX_EQUALS_REPLAY);
+        assertThat(report.metric("faults")).isEqualTo(5);
+        assertThat(ApiJson.MAPPER.readTree(report.json()).path("metrics").has("join_worst_shard_p99_ms"))
+                .isTrue();
+    }
+}
