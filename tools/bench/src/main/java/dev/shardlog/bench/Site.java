@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run drives: one that it has started and will remove, or one that runs already. */
 public final class Site implements AutoCloseable {
-    private static final int FIRST_PORT = 9400;
-    private static final int PORT_STEP = 400;
+    private static final int FIRST_PORT = 27_600;
+    private static final int PORT_STEP = 200;
     private static final int PORT_TRIES = 20;
 
     private final List<URI> urls;

@@ -36,7 +36,7 @@ final class Plot {
                 + " s");
         StringBuilder marks = new StringBuilder();
         for (Switches.Order order : orders) {
-            int column = MARGIN + (int) order.orderedS() * COLUMNS_PER_SECOND;
+            int column = MARGIN + ((int) order.orderedS()) * COLUMNS_PER_SECOND;
             marks.repeat(' ', Math.max(1, column - marks.length()))
                     .append("^ to ")
                     .append(order.to());

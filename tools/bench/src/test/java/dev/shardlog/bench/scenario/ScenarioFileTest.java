@@ -58,7 +58,7 @@ class ScenarioFileTest {
             rate=[[5, 1], [4, 1]] | must not fall
             checks.0.metric=speed | checks[0].metric
             checks.0.event=never | no timeline event 'never'
-            timeline.0={"id": "x", "action": "pause", "role": "cook", "pick": "all"} | 'cook' is not
+            timeline.0={"id": "x", "action": "pause", "role": "cook", "pick": "all"} | is not all or one of
             timeline.0={"id": "x", "action": "pause", "role": "writer", "pick": {"oldest": 1}} | is not "all"
             timeline.0={"id": "x", "action": "kill", "role": "all", "disk": "back"} | no save_disk event 'back'
             timeline.7.at_s=1 | names no element
