@@ -71,7 +71,9 @@ class ReplicationTest {
         store.restart(1, store.emptyDisk());
         world.runFor(Duration.ofSeconds(10));
         assertThat(store.copies("a")).isEqualTo(1);
-        assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+        for (int attempt = 0; attempt < 2; attempt++) { // The first learns the wiped node's new token.
+            assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+        }
         assertThat(store.nodes[1].waitingFor()).contains(name(0));
         cutOff.lift();
         store.settle();
@@ -110,6 +112,57 @@ class ReplicationTest {
         store.settle();
         assertThat(get(1, "a")).isEmpty();
         assertThat(store.objectFiles(1)).isEmpty();
+    }
+
+    @Test
+    void aNodeIsNotWholeUntilWhatItsOldDiskBroughtBackIsGoneForGood() {
+        world.await(store.put(0, "a", 10));
+        world.await(store.put(0, "z", 10));
+        store.settle();
+        SimDisk old = store.disk(1).copy();
+        world.await(store.delete(0, List.of("a", "z")));
+        for (String key : List.of("b", "c", "d", "e", "f")) { // Puts "z" on a later page than "a".
+            world.await(store.put(0, key, 10));
+        }
+        store.settle();
+        store.restart(1, old);
+        store.awaitWhole();
+        store.hosts[1].kill();
+        store.disk(1).losePower();
+        assertThat(store.objectFiles(1)).hasSize(5);
+    }
+
+    @Test
+    void aNodeThatHoldsAnOlderTombstoneStillWitnessesADelete() {
+        world.await(store.delete(0, List.of("a")));
+        world.runFor(Duration.ofMillis(20));
+        SimDisk withTombstone = store.disk(0).copy();
+        world.await(store.put(0, "a", 10));
+        store.settle();
+        SimDisk withObject = store.disk(1).copy();
+        world.await(store.delete(0, List.of("a")));
+        store.settle();
+        store.restart(0, withTombstone);
+        store.awaitWhole();
+        assertThat(store.nodes[0].shelf().get("a").live()).isFalse();
+        store.restart(1, withObject);
+        store.settle();
+        assertThat(get(2, "a")).isEmpty();
+    }
+
+    @Test
+    void aThirdCopyThatArrivesAfterTheDeleteAndItsTombstoneIsRefused() {
+        Wires.Rule late = world.wires()
+                .hold(sent -> sent.request() instanceof StoreWrite && sent.to().equals(name(2)));
+        world.await(store.put(0, "a", 10));
+        late.stopMatching();
+        world.await(store.delete(0, List.of("a")));
+        store.settle();
+        assertThat(store.copies("a")).isZero();
+        assertThat(late.hits()).isPositive();
+        late.lift();
+        store.settle();
+        assertThat(get(2, "a")).isEmpty();
     }
 
     @Test

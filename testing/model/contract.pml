@@ -1,0 +1,40 @@
+/* A backend that does anything that the Loglet contract allows. It has few states, so it affords larger bounds. */
+
+byte stored[SEGMENTS]; /* how many blocks are durable, confirmed or not */
+bit sealed[SEGMENTS];
+
+#define CONTRACT_HOLDS(s, at) (start[s] + stored[s] > (at))
+#define SEALS_ON(backend) (sealing[me] != NONE && found[me] == NONE && BACKEND_OF(sealing[me]) == backend)
+
+proctype ContractSegment(byte s) {
+    do
+    :: d_step { /* A block may land even after the seal, but is not confirmed then. */
+           start[s] + stored[s] < sent[s];
+           stored[s]++;
+           if :: !sealed[s] -> confirmed[s]++ :: else fi;
+       }
+    od
+}
+
+proctype ContractSealer(byte me) {
+    byte tail;
+    do
+    :: atomic {
+           SEALS_ON(CONTRACT);
+#ifndef WITHOUT_SEAL
+           sealed[sealing[me]] = 1;
+#endif
+           tail = confirmed[sealing[me]];
+           do
+           :: CONTRACT_HOLDS(sealing[me], tail) -> tail++;
+           :: break;
+           od;
+           found[me] = tail;
+           tail = 0;
+       }
+    :: d_step { /* The seal may take effect long before the tail is found. */
+           SEALS_ON(CONTRACT) && !sealed[sealing[me]];
+           sealed[sealing[me]] = 1;
+       }
+    od
+}

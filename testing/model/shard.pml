@@ -1,0 +1,248 @@
+/*
+ * One shard's log through cuts, rolls and takeovers. docs/internals/model.md says what it shows and how to run it.
+ *
+ * Each d_step is one event, and Spin tries every order. A message is an event that stays possible once it is sent, so
+ * it may be lost, late or doubled. A paused or dead node is one whose events are not chosen.
+ *
+ * An owner writes a position at most once, and its segments hold only its own writes. So a write is named by its
+ * position and its owner's epoch, and segments need no contents.
+ */
+
+#define CONTRACT 0
+#define BROKERS 1
+#define OBJECTS 2
+
+/* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
+ * backend of the FIRST segment and of all LATER ones; and any WITHOUT_ switch, which removes a guard. */
+
+#define PER_OWNER (CUTS + 1)
+#define SEGMENTS (OWNERS * PER_OWNER)
+#define NONE 255
+#define EPOCH_OF(s) ((s) / PER_OWNER)
+#define BACKEND_OF(s) ((s) == 0 -> FIRST : LATER)
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* Segments, in the order of their ids. Everything is counted in positions of the shard. */
+bit opened[SEGMENTS];
+byte start[SEGMENTS];
+byte sent[SEGMENTS];      /* its writer has appended all below this */
+byte confirmed[SEGMENTS]; /* its backend has said that all below this is durable; the writer may hear later */
+byte after[SEGMENTS];     /* the segment that its link ends, at its start */
+bit proposed[SEGMENTS];
+bit swept[SEGMENTS];      /* Chain.fate has called it dead, so its data is gone */
+
+/* The metadata. */
+byte epoch;
+byte last;
+bit linked[SEGMENTS];
+
+/* A takeover's call to the backend: seal this segment and find its tail. */
+byte sealing[OWNERS] = NONE;
+byte found[OWNERS] = NONE;
+
+/* What the outside has been told. */
+byte acknowledgedBy[POSITIONS] = NONE;
+byte shownIn[POSITIONS] = NONE;
+
+hidden byte p, q, holder, mark;
+
+#include "contract.pml"
+#include "brokers.pml"
+#include "objects.pml"
+
+inline open(s, previous, from, to) {
+    opened[s] = 1;
+    after[s] = previous;
+    start[s] = from;
+    confirmed[s] = from;
+    sent[s] = to;
+}
+
+/* Readers are as quick as they can be. */
+inline reveal(s, limit) {
+    for (p : 0 .. POSITIONS - 1) {
+        if
+        :: start[s] <= p && p < limit ->
+           assert(shownIn[p] == NONE || shownIn[p] == s);
+           shownIn[p] = s;
+        :: else;
+        fi;
+    }
+    p = 0;
+}
+
+/* So is cleanup. */
+inline sweep() {
+    for (q : 0 .. SEGMENTS - 1) {
+        swept[q] = swept[q] || (!linked[q] && (EPOCH_OF(q) < epoch || q < last));
+    }
+    q = 0;
+}
+
+#define BRIDGING (next != NONE)
+#define CAN_OPEN (me < WRITERS && current != NONE && number < PER_OWNER)
+
+#ifdef WITHOUT_OLD_HALF
+#define DURABLE (BRIDGING -> confirmed[next] : confirmed[current])
+#elif defined(WITHOUT_NEW_HALF)
+#define DURABLE confirmed[current]
+#else
+#define DURABLE (BRIDGING -> MIN(confirmed[current], confirmed[next]) : confirmed[current])
+#endif
+
+#ifdef WITHOUT_MARK_AT_CUT
+#define MARK released
+#else
+#define MARK (BRIDGING -> MIN(released, start[next]) : released)
+#endif
+
+#ifdef WITHOUT_ROLL_WAIT
+#define ROLL_IS_READY true
+#else
+#define ROLL_IS_READY (released >= start[next])
+#endif
+
+inline bridge(previous, from) {
+    next = me * PER_OWNER + number;
+    number++;
+    open(next, previous, from, flushed);
+}
+
+/* ShardLog and Takeover. An owner never learns that it has been deposed. */
+proctype Owner(byte me) {
+    byte current = (me == 0 -> 0 : NONE);
+    byte next = NONE;
+    byte number = (me == 0);
+    byte released, flushed;
+    do
+    :: d_step { /* Take over, rightly or not. */
+           epoch + 1 == me;
+           epoch = me;
+           sealing[me] = last;
+           sweep();
+       }
+    :: d_step { /* Propose the end that was found. Nothing is written until that link has committed. */
+           found[me] != NONE;
+           released = found[me];
+           flushed = released;
+           bridge(sealing[me], released);
+           proposed[next] = 1;
+           sealing[me] = NONE;
+           found[me] = NONE;
+       }
+    :: d_step { /* Append, to both segments of a bridge. */
+           me < WRITERS && current != NONE && flushed < POSITIONS;
+           flushed++;
+           sent[current] = flushed;
+           if :: BRIDGING -> sent[next] = flushed :: else fi;
+       }
+    :: d_step { /* Acknowledge. */
+           current != NONE && released < DURABLE;
+           assert(acknowledgedBy[released] == NONE);
+           acknowledgedBy[released] = me;
+           released++;
+           mark = MARK;
+           reveal(current, mark);
+       }
+    :: d_step { /* Cut. It may replace a roll that has not been proposed. */
+           CAN_OPEN && (!BRIDGING || !proposed[next]);
+           bridge(current, released);
+           proposed[next] = 1;
+       }
+    :: d_step { /* Roll: end the segment after what is pending... */
+           CAN_OPEN && !BRIDGING && released < flushed;
+           bridge(current, flushed);
+       }
+    :: d_step { /* ...once it has heard that this is durable, and so has acknowledged it. */
+           BRIDGING && !proposed[next] && ROLL_IS_READY;
+           proposed[next] = 1;
+       }
+    :: d_step { /* Hear that the link has committed. */
+           BRIDGING && linked[next];
+           current = next;
+           next = NONE;
+           reveal(current, released);
+       }
+    od
+}
+
+#ifdef WITHOUT_LINK_EPOCH
+#define EPOCH_FITS true
+#else
+#define EPOCH_FITS (EPOCH_OF(s) == epoch)
+#endif
+
+#ifdef WITHOUT_LINK_ONCE
+#define LAST_FITS true
+#else
+#define LAST_FITS (after[s] == last && s > last)
+#endif
+
+/* Chain.link. A proposal may arrive at any later time, any number of times. */
+proctype Link(byte s) {
+    do
+    :: d_step {
+           proposed[s] && EPOCH_FITS && LAST_FITS;
+           for (q : 0 .. SEGMENTS - 1) {
+               linked[q] = q == s || (linked[q] && q < s);
+           }
+           last = s;
+           reveal(after[s], start[s]);
+           sweep();
+       }
+    od
+}
+
+#define HOLDS(s, at) (!swept[s] && (BACKEND_OF(s) == BROKERS -> BROKERS_HOLD(s, at) : \
+                      (BACKEND_OF(s) == OBJECTS -> OBJECTS_HOLD(s, at) : CONTRACT_HOLDS(s, at))))
+
+/* True in every state, and so in whichever is the final one. */
+proctype Promises() {
+    do
+    :: d_step {
+           for (p : 0 .. POSITIONS - 1) {
+               for (q : 0 .. SEGMENTS - 1) {
+                   if :: linked[q] && start[q] <= p -> holder = q :: else fi;
+               }
+               /* An acknowledged write is at its position in the chain. */
+               assert(acknowledgedBy[p] == NONE || (acknowledgedBy[p] == EPOCH_OF(holder) && HOLDS(holder, p)));
+               /* A position that a reader was shown stays in that segment, and can still be read. */
+               assert(shownIn[p] == NONE || (shownIn[p] == holder && HOLDS(holder, p)));
+           }
+#ifdef REACH_BRIDGED_TAKEOVER
+           /* Must fail: a write acknowledged over a bridge is kept by a takeover that beat the link. */
+           assert(!(proposed[1] && start[1] == 0 && !linked[1] && acknowledgedBy[0] == 0 && EPOCH_OF(last) > 0));
+#endif
+#ifdef REACH_SECOND_SEGMENT
+           /* Must fail: writes are acknowledged on both sides of a join, and a takeover ends the second segment. */
+           assert(!(linked[1] && start[1] == 1 && acknowledgedBy[1] == 0 && EPOCH_OF(last) > 0));
+#endif
+           skip;
+       }
+    od
+}
+
+init {
+    byte n;
+    atomic {
+        opened[0] = 1;
+        linked[0] = 1;
+        for (n : 0 .. OWNERS - 1) {
+            run Owner(n);
+            run ContractSealer(n);
+            run BrokerSealer(n);
+            run ObjectSealer(n);
+        }
+        for (n : 0 .. SEGMENTS - 1) {
+            run Link(n);
+            if
+            :: BACKEND_OF(n) == CONTRACT -> run ContractSegment(n);
+            :: BACKEND_OF(n) == BROKERS -> run Copy(n, 0); run Copy(n, 1); run Copy(n, 2);
+            :: BACKEND_OF(n) == OBJECTS -> run Uploader(n);
+            fi;
+        }
+        if :: FIRST == BROKERS || LATER == BROKERS -> run Broker(0); run Broker(1); run Broker(2); :: else fi;
+        run Promises();
+    }
+}

@@ -1,0 +1,108 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Checks the model in {@code testing/model}, and that it can fail. It needs {@code spin} and {@code gcc}. */
+@Tag("outside")
+class ModelTest {
+    private static final Path MODEL = Path.of("../model/shard.pml").toAbsolutePath();
+
+    /** The sizes that are searched in full. */
+    enum Bounds {
+        TWO_CUTS("POSITIONS=3 OWNERS=2 WRITERS=1 CUTS=2 FIRST=CONTRACT LATER=CONTRACT"),
+        TWO_TAKEOVERS("POSITIONS=3 OWNERS=3 WRITERS=2 CUTS=1 FIRST=CONTRACT LATER=CONTRACT"),
+        BROKERS_TO_OBJECTS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=BROKERS LATER=OBJECTS"),
+        OBJECTS_TO_BROKERS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=OBJECTS LATER=BROKERS"),
+        TWO_SEALERS_ON_BROKERS("POSITIONS=2 OWNERS=3 WRITERS=1 CUTS=0 FIRST=BROKERS LATER=CONTRACT"),
+        TWO_SEALERS_ON_OBJECTS("POSITIONS=2 OWNERS=3 WRITERS=2 CUTS=1 FIRST=OBJECTS LATER=OBJECTS");
+
+        private final String definitions;
+
+        Bounds(String definitions) {
+            this.definitions = definitions;
+        }
+    }
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource
+    void noOrderOfEventsBreaksAPromise(Bounds bounds) throws Exception {
+        assertThat(search(bounds.definitions, "-O2"))
+                .contains("errors: 0")
+                .doesNotContain("Search not completed", "too small");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OLD_HALF, TWO_CUTS",
+        "NEW_HALF, TWO_CUTS",
+        "MARK_AT_CUT, TWO_CUTS",
+        "ROLL_WAIT, TWO_CUTS",
+        "LINK_EPOCH, TWO_CUTS",
+        "LINK_ONCE, TWO_CUTS",
+        "SEAL, TWO_CUTS",
+        "BROKER_SEAL, BROKERS_TO_OBJECTS",
+        "SEAL_QUORUM, BROKERS_TO_OBJECTS",
+        "INCARNATION, BROKERS_TO_OBJECTS",
+        "DOUBT, BROKERS_TO_OBJECTS",
+        "REPAIR, BROKERS_TO_OBJECTS",
+        "FENCE_CHECK, OBJECTS_TO_BROKERS",
+        "CHECK_AFTER_PUT, OBJECTS_TO_BROKERS",
+        "FENCE_BEFORE_LIST, OBJECTS_TO_BROKERS",
+        "BOTH_FENCES, OBJECTS_TO_BROKERS"
+    })
+    void removingAGuardBreaksAPromise(String guard, Bounds bounds) throws Exception {
+        assertThat(search(bounds.definitions + " WITHOUT_" + guard, "-O0")).contains("assertion violated");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BRIDGED_TAKEOVER", "SECOND_SEGMENT"})
+    void theSearchReachesTheHardCases(String situation) throws Exception {
+        assertThat(search(Bounds.BROKERS_TO_OBJECTS.definitions + " REACH_" + situation, "-O0"))
+                .contains("assertion violated");
+    }
+
+    private String search(String definitions, String optimisation) throws IOException, InterruptedException {
+        List<String> spin = new ArrayList<>(List.of("spin"));
+        for (String definition : definitions.split(" ", -1)) {
+            spin.add("-D" + definition);
+        }
+        spin.addAll(List.of("-a", MODEL.toString()));
+        run(spin);
+        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=2000", "-o", "pan", "pan.c"));
+        return run(List.of(folder.resolve("pan").toString(), "-E", "-n"));
+    }
+
+    private String run(List<String> command) throws IOException, InterruptedException {
+        Path output = folder.resolve("output");
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            assertThat(process.waitFor(10, TimeUnit.MINUTES))
+                    .as("%s ends", command)
+                    .isTrue();
+        } finally {
+            process.destroyForcibly();
+        }
+        String said = Files.readString(output);
+        assertThat(process.exitValue()).as("%s said: %s", command, said).isZero();
+        return said;
+    }
+}
