@@ -144,10 +144,8 @@ public final class ShardLog {
             newestCheckpoint = flushed;
         }
         byte[] array = Batch.encode(timestamp, newestCheckpoint, checkpoint, staged);
-        Batch batch = new Batch(flushed, current.append((int) (next - flushed), array));
-        if (bridge != null) {
-            bridge.next().carry(batch);
-        }
+        OpenSegment target = bridge == null ? current : bridge.next();
+        Batch batch = new Batch(flushed, target.append((int) (next - flushed), array));
         pending.addLast(batch);
         pendingBytes += array.length;
         bytesUntilCheckpoint -= stagedBytes;
@@ -257,7 +255,7 @@ public final class ShardLog {
         }
         long durable = bridge == null
                 ? current.durableUntil()
-                : Math.min(current.durableUntil(), bridge.next().durableUntil());
+                : Math.min(current.durableUntil(), bridge.link().next().start());
         while (released < durable) {
             Batch batch = pending.removeFirst();
             pendingBytes -= batch.block().size();
