@@ -1,5 +1,7 @@
 package dev.shardlog.log;
 
+import dev.shardlog.loglet.Loglet;
+import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -68,6 +70,7 @@ public final class ShardLog {
 
     private @Nullable Bridge bridge;
     private int segmentsOpened;
+    private boolean sealing;
     private boolean checkpointRecorded;
     private long newestCheckpoint = -1;
     private long bytesUntilCheckpoint;
@@ -169,7 +172,7 @@ public final class ShardLog {
 
     /** Whether {@link #cut} may be called. A link that may have been proposed has to be settled first. */
     public boolean canCut() {
-        return proposal() == null;
+        return !sealing && bridge == null;
     }
 
     /**
@@ -182,7 +185,19 @@ public final class ShardLog {
             bridge.next().close();
         }
         OpenSegment old = requireNonNull(current);
-        bridgeTo(to, old.segment, old.durableLength(), old.bytes() - pendingBytes);
+        sealing = true;
+        old.holding = true;
+        Loglet loglet = reader.loglet(old.segment);
+        loop.when(
+                loop.retry(Duration.ofMillis(20), this::isWritable, () -> loglet.seal().thenCompose(done -> loglet.findTail())),
+                tail -> {
+                    if (isWritable()) {
+                        old.close();
+                        old.durable(Math.max(tail, old.durableLength()));
+                        bridgeTo(to, old.segment, old.durableLength(), old.bytes() - pendingBytes);
+                    }
+                },
+                deposed -> {});
     }
 
     /**
@@ -200,6 +215,7 @@ public final class ShardLog {
         require(released <= start && start <= flushed, "no end falls below a released write");
         Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start);
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
+        opened.holding = sealing;
         producers.forget(released, loop.wallMicros());
         opened.append(1, Batch.encode(timestamp, -1, checkpoint(start), List.of()));
         for (Batch batch : pending) {
@@ -244,6 +260,8 @@ public final class ShardLog {
                 current.close();
             }
             current = bridge.next();
+            current.resume();
+            sealing = false;
             bridge = null;
             advance();
         }
