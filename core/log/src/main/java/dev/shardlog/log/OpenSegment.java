@@ -1,7 +1,5 @@
 package dev.shardlog.log;
 
-import java.util.ArrayList;
-import java.util.List;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Block;
@@ -18,8 +16,6 @@ final class OpenSegment implements Loglet.Listener {
     private long durableLength;
     private long bytes;
     private boolean broken;
-    private final List<Block> held = new ArrayList<>();
-    boolean holding;
 
     OpenSegment(Segment segment, Loglet loglet, long openedNs, Runnable onProgress) {
         this.segment = segment;
@@ -44,9 +40,7 @@ final class OpenSegment implements Loglet.Listener {
     private void send(Block block) {
         appendedLength = block.nextOffset();
         bytes += block.size();
-        if (holding) {
-            held.add(block);
-        } else if (!broken) {
+        if (!broken) {
             appender.append(block);
         }
     }
@@ -62,12 +56,6 @@ final class OpenSegment implements Loglet.Listener {
     public void broken(Failure cause) {
         broken = true;
         onProgress.run();
-    }
-
-    void resume() {
-        holding = false;
-        held.forEach(appender::append);
-        held.clear();
     }
 
     void close() {

@@ -1,7 +1,5 @@
 package dev.shardlog.log;
 
-import dev.shardlog.loglet.Loglet;
-import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -70,7 +68,6 @@ public final class ShardLog {
 
     private @Nullable Bridge bridge;
     private int segmentsOpened;
-    private boolean sealing;
     private boolean checkpointRecorded;
     private long newestCheckpoint = -1;
     private long bytesUntilCheckpoint;
@@ -147,8 +144,10 @@ public final class ShardLog {
             newestCheckpoint = flushed;
         }
         byte[] array = Batch.encode(timestamp, newestCheckpoint, checkpoint, staged);
-        OpenSegment target = bridge == null ? current : bridge.next();
-        Batch batch = new Batch(flushed, target.append((int) (next - flushed), array));
+        Batch batch = new Batch(flushed, current.append((int) (next - flushed), array));
+        if (bridge != null) {
+            bridge.next().carry(batch);
+        }
         pending.addLast(batch);
         pendingBytes += array.length;
         bytesUntilCheckpoint -= stagedBytes;
@@ -172,7 +171,7 @@ public final class ShardLog {
 
     /** Whether {@link #cut} may be called. A link that may have been proposed has to be settled first. */
     public boolean canCut() {
-        return !sealing && bridge == null;
+        return proposal() == null;
     }
 
     /**
@@ -185,19 +184,7 @@ public final class ShardLog {
             bridge.next().close();
         }
         OpenSegment old = requireNonNull(current);
-        sealing = true;
-        old.holding = true;
-        Loglet loglet = reader.loglet(old.segment);
-        loop.when(
-                loop.retry(Duration.ofMillis(20), this::isWritable, () -> loglet.seal().thenCompose(done -> loglet.findTail())),
-                tail -> {
-                    if (isWritable()) {
-                        old.close();
-                        old.durable(Math.max(tail, old.durableLength()));
-                        bridgeTo(to, old.segment, old.durableLength(), old.bytes() - pendingBytes);
-                    }
-                },
-                deposed -> {});
+        bridgeTo(to, old.segment, old.durableLength(), old.bytes() - pendingBytes);
     }
 
     /**
@@ -215,7 +202,6 @@ public final class ShardLog {
         require(released <= start && start <= flushed, "no end falls below a released write");
         Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start);
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
-        opened.holding = sealing;
         producers.forget(released, loop.wallMicros());
         opened.append(1, Batch.encode(timestamp, -1, checkpoint(start), List.of()));
         for (Batch batch : pending) {
@@ -260,8 +246,6 @@ public final class ShardLog {
                 current.close();
             }
             current = bridge.next();
-            current.resume();
-            sealing = false;
             bridge = null;
             advance();
         }
@@ -273,7 +257,7 @@ public final class ShardLog {
         }
         long durable = bridge == null
                 ? current.durableUntil()
-                : Math.min(current.durableUntil(), bridge.link().next().start());
+                : Math.min(current.durableUntil(), bridge.next().durableUntil());
         while (released < durable) {
             Batch batch = pending.removeFirst();
             pendingBytes -= batch.block().size();
