@@ -32,7 +32,10 @@ public final class Messages {
     public record SearchPartitions(List<Target> targets, Search search, boolean evenIfLagging)
             implements Request<Hits> {}
 
-    /** @param exact false if {@code total} is only a lower bound */
+    /**
+     * @param exact false if {@code total} is only a lower bound
+     * @param best in no particular order
+     */
     public record Hits(long total, boolean exact, List<Hit> best) {}
 
     public record Hit(float score, Document document) {}

@@ -1,9 +1,11 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.runtime.Invariants;
 import dev.shardlog.search.Document;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -20,6 +22,7 @@ final class Lookup {
     private static final class Keys {
         final LeafReader segment;
         final TermsEnum terms;
+        final BinaryDocValues documents;
 
         @Nullable
         PostingsEnum postings;
@@ -27,6 +30,7 @@ final class Lookup {
         Keys(LeafReader segment) throws IOException {
             this.segment = segment;
             this.terms = Terms.getTerms(segment, Schema.KEY).iterator();
+            this.documents = Schema.documentsOf(segment);
         }
     }
 
@@ -48,7 +52,11 @@ final class Lookup {
                 Bits live = keys.segment.getLiveDocs();
                 for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
                     if (live == null || live.get(doc)) {
-                        return Schema.read(keys.segment, doc);
+                        // Lucene promises only forward reads, but a column with a value for every document is an array.
+                        // The check stops the node if a later version changes that.
+                        Document document = Schema.read(keys.documents, doc);
+                        Invariants.require(key.endsWith(document.id()), "a key leads to its own document");
+                        return document;
                     }
                 }
             }

@@ -127,13 +127,17 @@ final class Schema {
         return bytes;
     }
 
-    static Document read(LeafReader segment, int doc) throws IOException {
-        BinaryDocValues column = DocValues.getBinary(segment, STORED);
+    /** Each call allocates a buffer as large as the segment's largest document, so callers keep the result. */
+    static BinaryDocValues documentsOf(LeafReader segment) throws IOException {
+        return DocValues.getBinary(segment, STORED);
+    }
+
+    static Document read(BinaryDocValues column, int doc) throws IOException {
         BytesRef value = column.advanceExact(doc) ? column.binaryValue() : new BytesRef();
         byte[] bytes = value.bytes;
         int at = value.offset;
         if (value.length < HEADER_BYTES || Bytes.getInt(bytes, at) != Bytes.crc32c(bytes, at + 4, value.length - 4)) {
-            throw new CorruptIndexException("a document fails its checksum", segment.toString());
+            throw new CorruptIndexException("a document fails its checksum", STORED);
         }
         int idLength = Bytes.getInt(bytes, at + 20);
         return new Document(

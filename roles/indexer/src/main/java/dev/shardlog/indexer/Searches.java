@@ -8,6 +8,8 @@ import dev.shardlog.search.Messages;
 import dev.shardlog.search.Query;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,8 @@ import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
@@ -90,16 +94,30 @@ final class Searches {
             return new Messages.Hits(searcher.count(query), true, List.of());
         }
         TopDocs top = searcher.search(query, new TopScoreDocCollectorManager(search.top(), search.countUpTo()));
-        List<LeafReaderContext> leaves = searcher.getLeafContexts();
+        boolean exact = top.totalHits.relation() == TotalHits.Relation.EQUAL_TO;
+        return new Messages.Hits(
+                top.totalHits.value(), exact, fetch(searcher.getLeafContexts(), top.scoreDocs, search.withSource()));
+    }
+
+    /** Reads the hits in the index's order. The client sorts them by score. */
+    private static List<Messages.Hit> fetch(List<LeafReaderContext> leaves, ScoreDoc[] top, boolean withSource)
+            throws IOException {
+        Arrays.sort(top, Comparator.comparingInt(hit -> hit.doc));
         List<Messages.Hit> hits = new ArrayList<>();
+        BinaryDocValues documents = DocValues.emptyBinary();
+        int openLeaf = -1;
         long bytes = 0;
-        for (ScoreDoc hit : top.scoreDocs) {
+        for (ScoreDoc hit : top) {
             if (!Float.isFinite(hit.score)) {
                 throw Failure.invalid("the boosts are so large that a score overflows");
             }
             LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(hit.doc, leaves));
-            Document document = Schema.read(leaf.reader(), hit.doc - leaf.docBase);
-            if (!search.withSource()) {
+            if (leaf.ord != openLeaf) {
+                openLeaf = leaf.ord;
+                documents = Schema.documentsOf(leaf.reader());
+            }
+            Document document = Schema.read(documents, hit.doc - leaf.docBase);
+            if (!withSource) {
                 document = new Document(document.id(), document.version(), document.seqNo(), new byte[0]);
             }
             bytes += document.source().length;
@@ -109,7 +127,7 @@ final class Searches {
             }
             hits.add(new Messages.Hit(hit.score, document));
         }
-        return new Messages.Hits(top.totalHits.value(), top.totalHits.relation() == TotalHits.Relation.EQUAL_TO, hits);
+        return hits;
     }
 
     /** Fields are scoped to their index, so only a query that names no field needs a clause for the index. */

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -58,10 +59,11 @@ record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newe
             return;
         }
         Bits live = segment.getLiveDocs();
+        BinaryDocValues documents = Schema.documentsOf(segment);
         DocIdSetIterator docs = ConjunctionUtils.intersectIterators(List.of(inIndex, inShard));
         for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
             if (live == null || live.get(doc)) {
-                Document document = Schema.read(segment, doc);
+                Document document = Schema.read(documents, doc);
                 String key = Schema.scoped(index, document.id());
                 if (!newer.containsKey(key)) {
                     sum.add(key, document);
