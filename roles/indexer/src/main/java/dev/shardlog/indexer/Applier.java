@@ -226,13 +226,13 @@ final class Applier {
         return new Batch(indexing, positions.clone());
     }
 
-    /** Moves to the view of Lucene that holds the frozen batch. */
-    void forgetIndexed() throws IOException {
+    /** Moves to the view of Lucene that holds the frozen batch. The caller releases the view before. */
+    IndexSearcher forgetIndexed() throws IOException {
         IndexSearcher previous = view;
         view = store.acquire();
         lookup = new Lookup(view.getIndexReader());
         indexing = Map.of();
-        Store.release(previous);
+        return previous;
     }
 
     /** Captures a shard as it is now, for hashing on another lane. */

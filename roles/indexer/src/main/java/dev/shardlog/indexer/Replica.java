@@ -184,7 +184,9 @@ final class Replica {
             step(lanes.index(), done(() -> store.write(batch)), written -> {
                 searchable = batch.positions();
                 tick();
-                step(lanes.apply(), done(applier::forgetIndexed), forgotten -> {
+                step(lanes.apply(), applier::forgetIndexed, previous -> {
+                    // This unmaps and deletes files, which gets should not wait for.
+                    loop.detach(run(lanes.index(), done(() -> Store.release(previous))));
                     refreshing = false;
                     refresh();
                 });
