@@ -19,10 +19,14 @@ final class IndexerRole {
     /** It advises a module for vector search, which is not used. The field keeps its level from being collected. */
     private static final Logger VECTOR_ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
 
+    /** It warns on each start about vector search, which is not used. Held here, or its level would be collected. */
+    private static final Logger VECTOR_LOG = Logger.getLogger("org.apache.lucene.internal.vectorization");
+
     private IndexerRole() {}
 
     static void start(Node node, Host host) {
         VECTOR_ADVICE.setLevel(Level.SEVERE);
+        VECTOR_LOG.setLevel(Level.SEVERE);
         GatewayPart.start(node);
         Runtime jvm = Runtime.getRuntime();
         host.build(() -> new Indexer(
