@@ -24,3 +24,18 @@ needs both the metadata and the store in any case.
 
 Fencing ends all of a service's segments, so a sealer turns to another service only after the holder has been silent for most
 of a second, or the metadata calls it down. Cleanup never fences: it touches only dead and ended segments.
+
+## The checks can fail
+
+Each guard was removed in turn, and `FencingTest`, `CleanupTest` and 40 seeds of `RandomRunTest` were run.
+
+| Removed | Caught by |
+|---|---|
+| The uploader's fence check | `FencingTest`, `RandomRunTest` |
+| The fence in the store | `FencingTest` |
+| The fence in the metadata | `FencingTest`, `RandomRunTest` |
+| Listing only after both fences | `FencingTest` |
+| The in-band seal | `FencingTest`, `RandomRunTest` |
+| Deleting shared objects only after their pack is stored | Nothing, at first: a pack's PUT nearly always beat the next delete. `sharedObjectsStayUntilTheirPackIsStored` now catches it |
+
+With every guard in place, seeds 0 to 2,999 of `RandomRunTest` passed.

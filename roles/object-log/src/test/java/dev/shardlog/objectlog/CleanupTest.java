@@ -133,6 +133,22 @@ class CleanupTest {
     }
 
     @Test
+    @Tag("trap-26")
+    void sharedObjectsStayUntilTheirPackIsStored() {
+        scene.write(3, laggard);
+        SimBucket.Rule refused = scene.bucket.refuse(
+                call -> call.verb() == Verb.PUT && call.key().startsWith(Keys.PACKS));
+        scene.end(laggard);
+        scene.pass(20_000);
+        assertThat(refused.hits()).isPositive();
+        assertThat(scene.bucket.count(Verb.DELETE)).isZero();
+
+        refused.lift();
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        scene.assertHolds(laggard, 3);
+    }
+
+    @Test
     @Tag("trap-36")
     void aServiceWithStaleMetadataDeletesNothing() {
         scene.services.kill("log-0");
