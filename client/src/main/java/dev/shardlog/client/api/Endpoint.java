@@ -32,7 +32,7 @@ final class Endpoint {
 
     private final HttpClient http;
     private final String base;
-    private final boolean alone;
+
     private final String authorization;
     private final Set<CompletableFuture<?>> unanswered = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean probing = new AtomicBoolean();
@@ -41,13 +41,12 @@ final class Endpoint {
     private volatile long probedNs = heardNs - PROBE_GAP_NS;
     private volatile boolean shunned;
 
-    /** A node that is {@code alone} keeps its requests until they time out, since no other could take them. */
-    Endpoint(HttpClient http, URI url, String token, boolean alone) {
+    Endpoint(HttpClient http, URI url, String token) {
         if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
             throw Failure.invalid("'" + url + "' is not a URL such as http://127.0.0.1:9200");
         }
         this.http = http;
-        this.alone = alone;
+
         this.base = url.toString().replaceAll("/+$", "");
         this.authorization = "Bearer " + token;
     }
@@ -64,15 +63,20 @@ final class Endpoint {
         return HttpRequest.newBuilder(URI.create(base + path)).header("Authorization", authorization);
     }
 
-    /** Fails with {@code RETRYABLE} if the request cannot have arrived, and otherwise with {@code UNKNOWN}. */
-    CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout) {
+    /**
+     * Fails with {@code RETRYABLE} if the request cannot have arrived, and otherwise with {@code UNKNOWN}. A request with
+     * no other node left to try is a {@code lastResort}, and waits out its timeout even if this one seems hung.
+     */
+    CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout, boolean lastResort) {
         CompletableFuture<HttpResponse<byte[]>> exchange =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
         // The request's own timeout would stop counting once the headers are in.
         CompletableFuture<HttpResponse<byte[]>> answer =
                 exchange.copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        unanswered.add(answer);
-        watch();
+        if (!lastResort) {
+            unanswered.add(answer);
+            watch();
+        }
         return answer.handle((response, error) -> {
             unanswered.remove(answer);
             if (error == null) {
@@ -121,7 +125,7 @@ final class Endpoint {
                 .whenComplete((response, error) -> {
                     shunned = error != null && heardNs - startedNs < 0;
                     probing.set(false);
-                    if (shunned && !alone) {
+                    if (shunned) {
                         unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
                     }
                 });

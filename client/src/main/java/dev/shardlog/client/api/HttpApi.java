@@ -55,9 +55,8 @@ public final class HttpApi implements AutoCloseable {
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(Duration.ofSeconds(2))
                 .build();
-        this.endpoints = urls.stream()
-                .map(url -> new Endpoint(http, url, token, urls.size() == 1))
-                .toList();
+        this.endpoints =
+                urls.stream().map(url -> new Endpoint(http, url, token)).toList();
     }
 
     /** Blocks until a call is done, and throws its {@link Failure} if it failed. */
@@ -217,7 +216,7 @@ public final class HttpApi implements AutoCloseable {
                 .header("Content-Type", JSON)
                 .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
                 .build();
-        return endpoint.send(request, call.timeout())
+        return endpoint.send(request, call.timeout(), rest.isEmpty())
                 .handle((response, error) -> {
                     if (error != null) {
                         Failure failure = Failure.of(error);

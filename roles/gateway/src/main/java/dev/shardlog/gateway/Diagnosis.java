@@ -94,7 +94,7 @@ final class Diagnosis {
                 reasons.add(
                         node.name() + (node.liveness().equals(ABSENT) ? " has not joined" : " is " + node.liveness()));
             } else if (!node.waitingFor().isEmpty()) {
-                reasons.add(node.name() + ": " + node.waitingFor());
+                reasons.add(node.name() + " waits: " + node.waitingFor());
             }
         }
         List<Integer> exposed = shardsWhere(this::isShortOfCopies);

@@ -32,7 +32,7 @@ class HealthTest {
     void greenWhenEveryNodeIsUpAndCaughtUp() {
         assertThat(served.get("/_cluster/health").text()).isEqualTo("{\"status\":\"green\",\"reasons\":[]}");
         served.change(cluster -> cluster.conditions.put("broker-2", new Condition("copying 3 segments", Map.of())));
-        assertHealth(Color.YELLOW, "broker-2: copying 3 segments");
+        assertHealth(Color.YELLOW, "broker-2 waits: copying 3 segments");
     }
 
     @Test
