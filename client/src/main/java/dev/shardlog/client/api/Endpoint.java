@@ -67,6 +67,7 @@ final class Endpoint {
      * Fails with {@code RETRYABLE} if the request cannot have arrived, and otherwise with {@code UNKNOWN}. A request with
      * no other node left to try is a {@code lastResort}, and waits out its timeout even if this one seems hung.
      */
+    @SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
     CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request, Duration timeout, boolean lastResort) {
         CompletableFuture<HttpResponse<byte[]>> exchange =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());

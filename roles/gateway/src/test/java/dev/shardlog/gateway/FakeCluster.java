@@ -191,6 +191,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
     public CompletableFuture<List<Ack>> append(
             ProducerId producer, long sequence, List<Write> writes, Duration patience) {
         WriteRules.check(writes);
