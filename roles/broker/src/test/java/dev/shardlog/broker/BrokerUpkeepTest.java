@@ -8,6 +8,7 @@ import dev.shardlog.broker.store.Ranges;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,5 +228,22 @@ class BrokerUpkeepTest {
 
         scene.registry.trim(SEGMENT);
         scene.await("space", () -> scene.brokers.disk("A").usedBytes() == 0);
+    }
+
+    @Test
+    void whatARestartedBrokerOffersIsSyncedEvenIfItCannotCloseTheFile() {
+        TestAppender writer = scene.written(1);
+        SimDisk disk = scene.brokers.disk("A");
+        scene.brokers.node("A").onFatal(expected -> {});
+        disk.failNextSync();
+        scene.appendExceptTo(writer, "");
+        disk.setCapacity(disk.usedBytes());
+        scene.brokers.restart("A", disk);
+        scene.assertHolds("A", writer, 2);
+
+        for (SimDisk afterPowerLoss : Stream.generate(disk::copy).limit(10).toList()) {
+            scene.brokers.restart("A", afterPowerLoss);
+            assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(0, 2));
+        }
     }
 }
