@@ -105,7 +105,8 @@ class EndToEndTest {
         assertThat(cluster.isRunning()).isFalse();
         assertThat(fails("status")).contains("is not running");
 
-        assertThat(succeeds("up --shards 9")).contains("keeps the 'shards'");
+        assertThat(succeeds("up --shards 9")).contains("keeps the 'shards'", "is green");
+        assertThat(Path.of(manifest.node("indexer-1").data(), "state")).isNotEmptyDirectory();
         assertThat(succeeds("status")).contains(SHARDS + " on brokers");
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
             assertHolds(api, acked);

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,17 @@ public final class Blueprint {
 
     /** The bucket is an outside one, or null for the bundled store. */
     public Blueprint(ClusterOptions options, List<Site> sites, @Nullable BucketPlace outside) {
+        this(options, sites, outside, nth -> options.port() + nth);
+    }
+
+    private Blueprint(ClusterOptions options, List<Site> sites, @Nullable BucketPlace outside, IntUnaryOperator ports) {
         check(
                 (outside == null) == (options.objectStores() > 0),
                 "object_stores",
                 outside == null ? "must be at least 1 unless 'init' is given a bucket" : "must be 0 beside a 'bucket'");
         this.options = options;
         this.secrets = Secrets.generate(outside == null);
-        this.seats = seat(sites, options.port());
+        this.seats = seat(sites, ports);
         BucketPlace bucket = outside == null ? bundledBucket(seats) : outside;
         bucket.with(secrets.bucket());
         this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
@@ -70,13 +75,18 @@ public final class Blueprint {
 
     /** Puts every node on this machine's loopback interface, in three imagined zones. */
     public static Blueprint onLoopback(ClusterOptions options) {
+        return onLoopback(options, nth -> options.port() + nth);
+    }
+
+    /** {@code ports} gives the port for each number from 0, of which a node takes at most two. */
+    public static Blueprint onLoopback(ClusterOptions options, IntUnaryOperator ports) {
         List<Site> sites = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int node = 0; node < options.count(role); node++) {
                 sites.add(new Site(role, "127.0.0.1", "zone-" + (node % LOCAL_ZONES + 1)));
             }
         }
-        return new Blueprint(options, sites, null);
+        return new Blueprint(options, sites, null, ports);
     }
 
     public List<NodeConfig> nodes() {
@@ -120,7 +130,7 @@ public final class Blueprint {
     }
 
     /** Numbers each role's nodes, and each host's ports: HTTP ones first, so that the first is a writer's API. */
-    private static List<Seat> seat(List<Site> sites, int firstPort) {
+    private static List<Seat> seat(List<Site> sites, IntUnaryOperator nthPort) {
         List<Site> ordered = sites.stream()
                 .sorted(Comparator.comparing((Site site) -> !NodeConfig.servesApi(site.role()))
                         .thenComparing(Site::role))
@@ -133,14 +143,14 @@ public final class Blueprint {
                 .forEach(site -> ports.merge(site.host(), 1, Integer::sum));
         List<Seat> seats = new ArrayList<>();
         for (Site site : ordered) {
-            int port = firstPort - 1 + ports.merge(site.host(), 1, Integer::sum);
+            int port = nthPort.applyAsInt(ports.merge(site.host(), 1, Integer::sum) - 1);
             check(NodeConfig.isPort(port), "port", "leaves too few ports for the nodes");
             seats.add(new Seat(
                     site.role().label() + "-" + numbers.merge(site.role(), 1, Integer::sum),
                     site,
                     port,
                     NodeConfig.servesHttp(site.role())
-                            ? firstPort - 1 + httpPorts.merge(site.host(), 1, Integer::sum)
+                            ? nthPort.applyAsInt(httpPorts.merge(site.host(), 1, Integer::sum) - 1)
                             : null));
         }
         return seats;

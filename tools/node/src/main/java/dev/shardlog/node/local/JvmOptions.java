@@ -33,7 +33,10 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem",
                 "-Xmx" + heapMib(role, cluster) + "m"));
-        options.addAll(words("SHARDLOG_CACHE_OPTS"));
+        String cache = System.getProperty("shardlog.cache");
+        if (cache != null) {
+            options.addAll(List.of("-XX:SharedArchiveFile=" + cache, "-Xlog:cds*=off"));
+        }
         boolean small = cores <= FEW_CORES || weight(role) == 1;
         options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
