@@ -128,12 +128,14 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
-        return call(s3 -> s3.putObject(
-                        put -> put.bucket(config.name())
-                                .key(root + key)
-                                .checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
-                        AsyncRequestBody.fromBytesUnsafe(contents))
-                .thenApply(stored -> Done.DONE));
+        return call(
+                steering.chooseForPut(key, loop.nowNs()),
+                s3 -> s3.putObject(
+                                put -> put.bucket(config.name())
+                                        .key(root + key)
+                                        .checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
+                                AsyncRequestBody.fromBytesUnsafe(contents))
+                        .thenApply(stored -> Done.DONE));
     }
 
     @Override

@@ -7,9 +7,14 @@ final class Steering {
     /** A wrong doubt only shifts load for a moment, so this is short. */
     private static final long SILENCE_NS = Duration.ofMillis(300).toNanos();
 
+    private static final long AT_ONCE_NS = Duration.ofMillis(5).toNanos();
+
+    private record Put(String key, int endpoint, long atNs) {}
+
     private final int[] outstanding;
     private final boolean[] failed;
     private final long[] quietSinceNs;
+    private Put lastPut = new Put("", 0, 0);
     private int turn;
 
     Steering(int endpoints, int firstTurn) {
@@ -31,6 +36,14 @@ final class Steering {
             }
         }
         return best;
+    }
+
+    /** A PUT sent twice at once goes to one endpoint, which can then store it once. A later copy goes its own way. */
+    int chooseForPut(String key, long nowNs) {
+        if (!key.equals(lastPut.key()) || nowNs - lastPut.atNs() > AT_ONCE_NS) {
+            lastPut = new Put(key, choose(nowNs), nowNs);
+        }
+        return lastPut.endpoint();
     }
 
     void began(int endpoint, long nowNs) {

@@ -27,6 +27,14 @@ class SteeringTest {
     }
 
     @Test
+    void twinPutsShareAnEndpointAndALaterCopyDoesNot() {
+        int first = steering.chooseForPut("a", 0);
+        steering.began(first, 0);
+        assertThat(steering.chooseForPut("a", 1000)).isEqualTo(first);
+        assertThat(steering.chooseForPut("a", SECOND_NS / 10)).isNotEqualTo(first);
+    }
+
+    @Test
     void aSilentEndpointGetsNoCallsUntilItAnswers() {
         steering.began(1, 0);
         assertThat(begin(10, SECOND_NS)).doesNotContain(1);

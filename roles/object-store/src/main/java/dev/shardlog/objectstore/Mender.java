@@ -123,7 +123,7 @@ final class Mender {
         private void checkCanProceed(List<Standing> standings) {
             if (standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
                 throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
-                        + " has lost objects; restore a disk, or create the store");
+                        + " has lost objects; restore a disk");
             }
             if (peers.count() == 1 && !shelf.unreadable().isEmpty()) {
                 throw Failure.retryable("there is no other copy of the damaged files " + shelf.unreadable()

@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Request;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * Carries out clients' requests, on any node and with no leader. Each key is a register in the manner of Attiya,
@@ -40,16 +42,39 @@ final class Quorums {
 
     private final Loop loop;
     private final Peers peers;
+    private final Predicate<String> isHere;
+    private final Map<String, CompletableFuture<Entry>> putting = new HashMap<>();
     private final long[] tokens;
     private long lastVersion;
 
-    Quorums(Loop loop, Peers peers) {
+    /** {@code isHere} is only a hint that a key may have an object. */
+    Quorums(Loop loop, Peers peers, Predicate<String> isHere) {
+        this.isHere = isHere;
         this.loop = loop;
         this.peers = peers;
         this.tokens = new long[peers.count()];
     }
 
+    /**
+     * Clients send a PUT again to cut its wait. If the key already has these contents, finding that out is as good as
+     * writing them, and spares three disks.
+     */
     CompletableFuture<Entry> put(String key, byte[] contents, int checksum) {
+        CompletableFuture<Entry> earlier = putting.get(key);
+        if (earlier == null && !isHere.test(key)) {
+            CompletableFuture<Entry> first = write(key, contents, checksum);
+            putting.put(key, first);
+            return first.whenComplete((entry, error) -> putting.remove(key));
+        }
+        return (earlier == null ? Done.now() : earlier.handle((entry, error) -> Done.DONE))
+                .thenCompose(ended -> find(key))
+                .thenCompose(
+                        found -> found.filter(held -> held.size() == contents.length && held.checksum() == checksum)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> write(key, contents, checksum)));
+    }
+
+    private CompletableFuture<Entry> write(String key, byte[] contents, int checksum) {
         return drawVersion().thenCompose(version -> {
             Entry entry = new Entry(key, version, contents.length, checksum, loop.wallMicros() / 1000);
             return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
@@ -70,26 +95,29 @@ final class Quorums {
     }
 
     private CompletableFuture<Optional<Part>> get(String key, IntFunction<Range> choose, int attempts) {
-        return lookUp(new Span(key, "", 1)).thenCompose(found -> {
-            List<Comparison.Row> rows = found.rows().stream()
-                    .filter(row -> row.newest().key().equals(key))
-                    .toList();
-            return settle(rows).thenCompose(live -> {
-                if (live.isEmpty()) {
-                    return completedFuture(Optional.empty());
+        return find(key).thenCompose(found -> {
+            if (found.isEmpty()) {
+                return completedFuture(Optional.empty());
+            }
+            Entry entry = found.get();
+            Range range = choose.apply(entry.size());
+            return peers.fetch(entry, range.offset(), range.length()).thenCompose(fetched -> {
+                if (fetched.newer() == null) {
+                    return completedFuture(Optional.of(new Part(entry, range.offset(), fetched.bytes())));
                 }
-                Entry entry = live.getFirst();
-                Range range = choose.apply(entry.size());
-                return peers.fetch(entry, range.offset(), range.length()).thenCompose(fetched -> {
-                    if (fetched.newer() == null) {
-                        return completedFuture(Optional.of(new Part(entry, range.offset(), fetched.bytes())));
-                    }
-                    return attempts > 1
-                            ? get(key, choose, attempts - 1)
-                            : failedFuture(Failure.retryable("'" + key + "' keeps changing"));
-                });
+                return attempts > 1
+                        ? get(key, choose, attempts - 1)
+                        : failedFuture(Failure.retryable("'" + key + "' keeps changing"));
             });
         });
+    }
+
+    private CompletableFuture<Optional<Entry>> find(String key) {
+        return lookUp(new Span(key, "", 1))
+                .thenCompose(found -> settle(found.rows().stream()
+                        .filter(row -> row.newest().key().equals(key))
+                        .toList()))
+                .thenApply(live -> live.stream().findFirst());
     }
 
     CompletableFuture<Listing> list(Span span) {

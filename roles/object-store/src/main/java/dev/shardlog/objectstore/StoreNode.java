@@ -19,7 +19,7 @@ final class StoreNode {
         Peers peers = new Peers(loop, network, nodes, self);
         shelf = new Shelf(loop, disk, tuning.reserveBytes());
         Replica replica = new Replica(loop, peers, shelf);
-        quorums = new Quorums(loop, peers);
+        quorums = new Quorums(loop, peers, key -> shelf.get(key) != null);
         mender = new Mender(loop, peers, shelf, replica, tuning);
         new Scrubber(loop, shelf, replica, tuning.scrubBytesPerSecond()).start();
     }

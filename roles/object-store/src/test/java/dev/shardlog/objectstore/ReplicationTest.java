@@ -152,6 +152,8 @@ class ReplicationTest {
 
     @Test
     void aThirdCopyThatArrivesAfterTheDeleteAndItsTombstoneIsRefused() {
+        assertThat(get(0, "a")).isEmpty(); // Node 0 learns every token.
+        world.runFor(Duration.ofMillis(10));
         Wires.Rule late = world.wires()
                 .hold(sent -> sent.request() instanceof StoreWrite && sent.to().equals(name(2)));
         world.await(store.put(0, "a", 10));
@@ -163,6 +165,20 @@ class ReplicationTest {
         late.lift();
         store.settle();
         assertThat(get(2, "a")).isEmpty();
+    }
+
+    @Test
+    void aPutThatIsSentAgainIsWrittenOnceUnlessItWasDeleted() {
+        CompletableFuture<Entry> first = store.put(0, "a", 10);
+        assertThat(world.await(store.put(0, "a", 10))).isEqualTo(first.join());
+        store.settle();
+        assertThat(world.await(store.put(1, "a", 10))).isEqualTo(first.join());
+        Wires.Rule missed = dropWritesTo(1);
+        world.await(store.delete(0, List.of("a")));
+        missed.lift();
+        assertThat(store.nodes[1].shelf().get("a")).isEqualTo(first.join());
+        world.await(store.put(1, "a", 10));
+        assertThat(get(0, "a")).contains(10);
     }
 
     @Test
