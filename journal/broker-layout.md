@@ -1,0 +1,52 @@
+# Brokers: one shared journal, regrouped late
+
+At 400,000 writes a second over 256 shards, each broker takes about 250,000 blocks of 1 KB a second. Writing wants them
+in one stream. Reading wants each shard's together, and so does freeing, since one laggard would otherwise pin every file.
+
+The figures come from a throwaway driver: three brokers and three writing loops in one JVM, with real sockets, one shared
+disk, 960-byte blocks and 255 shards. The 32-core machine was also building and testing (load average 20 to 30), so they
+give directions and not ratios. Each is one run unless a range is given.
+
+## Writing (`c4a078d`)
+
+Direct writes, one group commit a millisecond at most, segments rolled every 2 s and trimmed 6 s later, files recycled:
+
+| Blocks/s | p50 | p99, by 5 s interval | Cores per broker |
+|---|---|---|---|
+| 250,000 | 1.8 to 1.9 ms | 4.0 to 5.8 ms | 0.39 to 0.42, of which the journal thread 0.11 to 0.14 |
+
+The cores are the broker's own threads, without the collector. Three brokers need 720 MB/s, and this disk gives synced
+256 KB writes 810 MB/s through the page cache, 970 MB/s direct and growing, and 1.5 GB/s direct into existing blocks. That
+decided for direct writes and recycled files. It also means little headroom: with other programs writing, p99 ranged from
+22 ms to over a second, and some runs could not hold the rate. Runs with buffered writes, and with regrouping during the
+load, fell in such a period and showed nothing.
+
+## Reading (`c37364e`)
+
+2,040 MB on each broker, none of it in the page cache at first:
+
+| Read | Shared journal | Regrouped by segment |
+|---|---|---|
+| The last 256 KB of 85 shards at once | 155 ms | 35 ms |
+| One whole shard | 26 MB/s | 246 MB/s |
+| Every shard, 16 at a time | 187 MB/s | 1,204 MB/s |
+| The same again, cached | 1,325 MB/s | 1,384 MB/s |
+
+A shard is written at about 1 MB/s, so one laggard catches up at over ten times its rate from either layout. Reading
+everything from the shared journal is slower than writing it was.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The journal alone | Slow to read in bulk, and a laggard pins all shards' data |
+| A second copy per segment at once | Not built: it needs 1,440 MB/s of writes, which is all that the disk has, for data that a short retention never reads |
+| **Rewrite a closed file in segment order when it is old, a quarter dead, or damaged** | Chosen. One mechanism and one file format serve reading, freeing and mending, and short-lived data is never copied |
+| Also read a whole file into the cache once many readers want it (`b83618b`) | Removed. 210 to 351 MB/s with it, and 187 to 279 without |
+| Also send all reads for the same three brokers to one of them | Not kept. No faster cold, and 564 to 780 MB/s cached |
+
+I guessed that cold reads were bound by seeks, hence the prefetcher. They seem bound by filling the page cache: `dd` read a
+cold file at 568 MB/s through it, and at 2.7 GB/s past it.
+
+Regrouping ran at 70 MB/s a broker with steps of 8 MiB and at 83 MB/s with 16 MiB, resting two thirds of the time. That is
+below one broker's peak intake here. With a long retention at that rate, files wait in the shared layout until the load falls.
