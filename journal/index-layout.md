@@ -27,3 +27,18 @@ since the trial never consults the updated columns. It may still win for documen
 eight-word title, which was not measured.
 
 Merging later (a floor of 2 MB, 16 segments a tier) wrote 12% less and made searches 25% dearer, so the defaults stay.
+
+## The collector
+
+On a real cluster at 100,000 writes and 1,000 queries a second, a recording showed an indexer stopped for 1.9 s of 12 s
+under G1 with a goal of 10 ms: 64 young collections of 29 ms on average. The documents of a refresh live just long enough to be copied.
+
+One 60 s run then gave one pair of indexers G1 and the other pair ZGC, so that both met the same load. The machine was
+badly oversubscribed (a load average of 65 to 89 on 32 cores), so only the comparison means anything.
+
+| Collector | Get p99, median of the last nine 5 s windows | Cores per indexer |
+|---|---|---|
+| G1 | 320 ms | 1.7 |
+| ZGC | 92 ms | 1.5 |
+
+ZGC had the lower p99 in all twelve windows, so indexers use it, except on machines of four cores or fewer.

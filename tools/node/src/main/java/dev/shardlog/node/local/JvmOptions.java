@@ -40,13 +40,17 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         boolean small = cores <= FEW_CORES || weight(role) == 1;
         options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(
-                    small
-                            ? List.of("-XX:+UseSerialGC", "-Xms64m")
-                            : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4"));
+            options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : concurrentCollector(role));
         }
         options.addAll(chosen);
         return options;
+    }
+
+    /** An indexer keeps each changed document for about a second, and a collector that pauses would copy them all. */
+    private static List<String> concurrentCollector(Role role) {
+        return role == Role.INDEXER
+                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2")
+                : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4");
     }
 
     /** The heaps together may take half of the machine, and leave the rest to buffers and the page cache. */
