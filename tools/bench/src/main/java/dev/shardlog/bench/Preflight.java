@@ -44,9 +44,7 @@ final class Preflight {
                     if (fault.pick() instanceof Pick.Serving(int shard) && shard >= shards) {
                         throw refusal(event, "there is no shard " + shard);
                     }
-                    if (fault.pick() instanceof Pick.Leader && !fault.role().equals(Role.METADATA.label())) {
-                        throw refusal(event, "only the role metadata has a leader");
-                    }
+                    
                 }
             }
         }

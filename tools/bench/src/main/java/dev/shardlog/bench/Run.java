@@ -111,10 +111,8 @@ public final class Run {
             Stage stage = new Stage(scenario, workload, api, history, clock, crew, timed);
             try (Traffic traffic = new Traffic(stage, site::connect)) {
                 Run run = new Run(site, options, stage, traffic, indexed, Calls.insist(api::chains));
-                try {
+                try (AtExit _ = new AtExit(run::unregister)) {
                     return run.run();
-                } finally {
-                    run.unregister();
                 }
             }
         }
@@ -145,10 +143,16 @@ public final class Run {
             checker.start();
         }
         double releasedS = readToTheEnd();
-        auditor.close();
+        // The index is compared meanwhile, so that a long comparison gives cleanup no extra time.
+        Thread comparing = stage.crew().start(auditor::close);
+        double lastNeedS = scenario.consumers().stream()
+                .flatMap(consumer -> consumer.lag().stream())
+                .map(Scenario.Lag::toS)
+                .reduce(scenario.durationS(), Math::max);
         double uncollected = options.awaitCleanup() || isChecked(Metric.UNCOLLECTED_FRACTION)
-                ? uncollected(live ? scenario.durationS() : releasedS)
+                ? uncollected(live ? lastNeedS : releasedS)
                 : Double.NaN;
+        comparing.join();
         site.nodes().ifPresent(nodes -> nodes.judge(stage.verdict()));
         return report(generator, uncollected);
     }

@@ -29,17 +29,14 @@ public final class Site implements AutoCloseable {
     private final String token;
     private final @Nullable Nodes nodes;
     private final HttpApi api;
-    private final Runnable cleanUp;
-    private final Thread onInterrupt;
+    private final AtExit cleanUp;
 
     private Site(List<URI> urls, String token, @Nullable Nodes nodes, Runnable cleanUp) {
         this.urls = urls;
         this.token = token;
         this.nodes = nodes;
         this.api = new HttpApi(urls, token);
-        this.cleanUp = cleanUp;
-        this.onInterrupt = new Thread(cleanUp);
-        Runtime.getRuntime().addShutdownHook(onInterrupt);
+        this.cleanUp = new AtExit(cleanUp);
     }
 
     public static Site running(List<URI> urls, String token) {
@@ -114,12 +111,7 @@ public final class Site implements AutoCloseable {
     @Override
     public void close() {
         api.close();
-        cleanUp.run();
-        try {
-            Runtime.getRuntime().removeShutdownHook(onInterrupt);
-        } catch (IllegalStateException exiting) {
-            // Ctrl-C has the hook running already.
-        }
+        cleanUp.close();
     }
 
     private static LocalCluster createOnFreePorts(Path folder, ClusterOptions options) throws IOException {

@@ -110,7 +110,7 @@ public final class Follower {
         Crew.join(readers);
         for (int shard = 0; shard < tails.length; shard++) {
             Reading reading = readings.get(shard);
-            reading.close(reading.next() >= tails[shard]);
+            reading.close(reading.next() == tails[shard]);
             if (reading.next() < tails[shard]) {
                 stage.verdict()
                         .broken(
@@ -156,8 +156,8 @@ public final class Follower {
             allowance = lag.isEmpty() ? 0 : allowance + lag.get().speed() * (double) (acked - ackedBefore);
             ackedBefore = acked;
             int limit = lag.isEmpty() ? PAGE_RECORDS : (int) Math.min(PAGE_RECORDS, allowance);
-            // Asking only when there may be something keeps an idle shard, and a run's memory, cheap.
-            long known = tails == null ? ledger.sentEnd() : tails[shard];
+            // A page may run past the acknowledgements, but an idle shard is not asked at all.
+            long known = tails == null ? acked : tails[shard];
             int count = limit > 0 && reading.next() < known ? readPage(shard, reading, limit) : 0;
             if (count < 0) {
                 return;

@@ -142,7 +142,7 @@ public record Scenario(
             double meanLifeS,
             double crashFraction) {
         public Producers {
-            Rules.present(name, "name");
+            name = Objects.requireNonNullElse(name, "producers");
             Rules.positive(count, "count");
             Rules.fraction(share, "share");
             Rules.that(batch > 0 && batch <= Limits.REQUEST_WRITES, "batch must be 1 to " + Limits.REQUEST_WRITES);
@@ -174,7 +174,7 @@ public record Scenario(
     public record Reader(String name, double joinsAtS, List<Lag> lag) {
         public Reader {
             lag = Objects.requireNonNullElse(lag, List.of());
-            Rules.that(name != null && name.matches("[a-z0-9][a-z0-9_-]*"), "a name of a-z, 0-9, _ and - is required");
+            Rules.that(name != null && name.matches("[\\w.-]+"), "a name of letters, digits, _, . and - is required");
             Rules.notNegative(joinsAtS, "joins_at_s");
         }
     }

@@ -65,7 +65,7 @@ final class Picker {
                 shuffled.sort(Comparator.comparing(node -> !node.isAwake()));
                 yield count > shuffled.size() ? List.of() : shuffled.subList(0, count);
             }
-            case Pick.Leader _ -> List.of(leader());
+            case Pick.Leader _ -> ofRole.stream().anyMatch(node -> node.role() == Role.METADATA) ? List.of(leader()) : ofRole.stream().limit(1).toList();
             case Pick.Serving(int number) -> {
                 Set<String> serving = serving(number);
                 List<Node> candidates = ofRole.stream()

@@ -18,7 +18,7 @@ public final class Ledger {
     private volatile long ackedEnd;
     private long sentWrites;
     private long ackedWrites;
-    private long foreignWrites;
+    
 
     /** Positions below {@code base} were written before this run. */
     public Ledger(int shard, long base, Verdict verdict) {
@@ -38,9 +38,9 @@ public final class Ledger {
         return ackedEnd;
     }
 
-    /** The furthest that the log can reach with what has been sent. */
-    public synchronized long sentEnd() {
-        return Math.max(base + sentWrites + foreignWrites, ackedEnd + sentWrites - ackedWrites);
+    /** How many writes have been sent, and so the most of this run's that the log can hold. */
+    public synchronized long sentWrites() {
+        return sentWrites;
     }
 
     /** Notes writes that are about to be sent, after the same producer's {@code previous} ones. */
@@ -86,7 +86,7 @@ public final class Ledger {
 
     /** Takes a record that another user of a shared cluster wrote. */
     public synchronized void readForeign(long position) {
-        foreignWrites++;
+        
         meet(position, Slots.READ, 0);
         meet(position, Slots.ACKED, 0);
     }

@@ -19,7 +19,7 @@ import java.util.Optional;
  * the get may return. Any thread may call.
  */
 public final class Replay {
-    /** A state of a document, which first held when the log had this length. */
+    /** A state of a document, which first held after this many of the run's writes. */
     private record State(long since, long fingerprint) {}
 
     private record Step(long position, Op op, String id, Document doc) {}
@@ -27,10 +27,12 @@ public final class Replay {
     /** A get, from its call until the replay has passed every state that it could have seen. */
     public static final class Get {
         private final String id;
-        private final long oldest;
+        /** Every write below this position was acknowledged before the call. */
+ private final long oldest;
         private final List<State> states = new ArrayList<>();
         private long since;
-        private long newest = Long.MAX_VALUE;
+        /** How many writes had been sent when it returned. */
+ private long newest = Long.MAX_VALUE;
         private long answer;
 
         private Get(String id, long oldest) {
@@ -46,12 +48,12 @@ public final class Replay {
     private final Map<String, Document> documents = new HashMap<>();
     private final Deque<Step> ahead = new ArrayDeque<>();
     private final Map<String, List<Get>> gets = new HashMap<>();
-    private long length;
+    private long applied;
 
     public Replay(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
         this.verdict = verdict;
-        this.length = ledger.base();
+        
     }
 
     /** Takes the next records of the log. */
@@ -65,7 +67,7 @@ public final class Replay {
         synchronized (this) {
             ahead.addAll(steps);
             advance(ledger.ackedEnd());
-            judge(length);
+            judge(applied);
         }
     }
 
@@ -76,7 +78,7 @@ public final class Replay {
     }
 
     public synchronized void returned(Get get, long fingerprint) {
-        get.newest = ledger.sentEnd();
+        get.newest = ledger.sentWrites();
         get.answer = fingerprint;
     }
 
@@ -106,11 +108,11 @@ public final class Replay {
             for (Get get : gets.getOrDefault(step.id(), List.of())) {
                 if (step.position() >= get.oldest) {
                     get.states.add(new State(get.since, fingerprint(step.id())));
-                    get.since = step.position() + 1;
+                    get.since = applied + 1;
                 }
             }
             apply(step);
-            length = step.position() + 1;
+            applied++;
         }
     }
 
@@ -137,7 +139,7 @@ public final class Replay {
                 Promise.GETS_ARE_FRESH,
                 get.states.stream().anyMatch(state -> state.since() <= get.newest && state.fingerprint() == get.answer),
                 () -> "a get of " + get.id + " returned " + (get.answer == Document.ABSENT ? "nothing" : "a document")
-                        + ", which matches the log at no length from " + get.oldest + " to " + get.newest);
+                        + ", which matches no state that the log had during the call, from position " + get.oldest);
     }
 
     private long fingerprint(String id) {

@@ -35,6 +35,10 @@ final class Slots {
     private final long base;
     private final Map<Integer, Page> pages = new HashMap<>();
     private final BitSet freed = new BitSet();
+    /** This runs on the client's thread for every write, where a look-up is several cache misses. */
+    private Page recent = new Page();
+
+ private int recentNumber = -1;
 
     Slots(long base) {
         this.base = base;
@@ -59,11 +63,15 @@ final class Slots {
     /** Records one side of a position, and returns what the slot held before. */
     long offer(long position, int side, long fingerprint) {
         long index = position - base;
-        if (index < 0 || index >= MOST_POSITIONS || freed.get((int) (index >>> PAGE_BITS))) {
+        int number = (int) (index >>> PAGE_BITS);
+        if (index < 0 || index >= MOST_POSITIONS || (number != recentNumber && freed.get(number))) {
             return MET;
         }
-        int number = (int) (index >>> PAGE_BITS);
-        Page page = pages.computeIfAbsent(number, absent -> new Page());
+        if (number != recentNumber) {
+            recent = pages.computeIfAbsent(number, absent -> new Page());
+            recentNumber = number;
+        }
+        Page page = recent;
         int at = (int) index & (PAGE_SLOTS - 1);
         long before = page.slots[at];
         page.slots[at] = state(before) == EMPTY ? fingerprint | side : before | side;
