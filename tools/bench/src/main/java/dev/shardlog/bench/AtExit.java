@@ -1,7 +1,5 @@
 package dev.shardlog.bench;
 
-
-
 /** Runs a task once: when it is closed, or on Ctrl-C before then. */
 final class AtExit implements AutoCloseable {
     private final Runnable task;

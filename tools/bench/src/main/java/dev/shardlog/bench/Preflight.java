@@ -3,7 +3,6 @@ package dev.shardlog.bench;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Pick;
 import dev.shardlog.bench.scenario.Scenario;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.runtime.Failure;
 import java.util.Optional;
@@ -44,7 +43,6 @@ final class Preflight {
                     if (fault.pick() instanceof Pick.Serving(int shard) && shard >= shards) {
                         throw refusal(event, "there is no shard " + shard);
                     }
-                    
                 }
             }
         }

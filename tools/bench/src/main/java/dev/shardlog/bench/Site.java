@@ -2,6 +2,7 @@ package dev.shardlog.bench;
 
 import dev.shardlog.bench.nodes.Folders;
 import dev.shardlog.bench.nodes.Nodes;
+import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Faults;
 import dev.shardlog.client.ShardlogClient;
@@ -69,7 +70,10 @@ public final class Site implements AutoCloseable {
             LocalCluster cluster = chosen
                     ? create(folder, options, Objects.requireNonNullElse(port, options.port()))
                     : createOnFreePorts(folder, options);
-            nodes = new Nodes(cluster, folder, scenario.objectStore());
+            boolean fragile = randomFaults
+                    || scenario.timeline().stream()
+                            .anyMatch(event -> event instanceof Event.Kill kill && kill.loseUnsynced());
+            nodes = new Nodes(cluster, folder, scenario.objectStore(), fragile);
         } catch (IOException | RuntimeException failed) {
             removeFolder.run();
             throw failed;

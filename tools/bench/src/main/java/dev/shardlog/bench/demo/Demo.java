@@ -5,10 +5,10 @@ import dev.shardlog.bench.Report;
 import dev.shardlog.bench.Run;
 import dev.shardlog.bench.Site;
 import dev.shardlog.bench.load.Catalog;
-import dev.shardlog.bench.load.MadeUpCatalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
 import dev.shardlog.bench.timeline.Switches;
+import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Role;
@@ -62,7 +62,7 @@ public final class Demo {
     }
 
     public static Demo madeUp(PrintWriter out) {
-        return new Demo(new MadeUpCatalog(SEED), MADE_UP_PRODUCTS, out);
+        return of(Shop.products(MADE_UP_PRODUCTS, new SplittableRandom(SEED)), out);
     }
 
     /** Takes JSON objects by id. */
@@ -101,8 +101,7 @@ public final class Demo {
             }
         }
         showWaits(report);
-        showPromises(report);
-        return report.promisesKept();
+        return showPromises(report);
     }
 
     /** Shows the one of a few drawn searches that most products match in full. */
@@ -154,10 +153,15 @@ public final class Demo {
         line("  caught up in %.1f s.", report.metric("catch_up_s"));
     }
 
-    private void showPromises(Report report) {
+    private boolean showPromises(Report report) {
         heading("What was checked");
+        boolean kept = true;
         for (Verdict.Outcome outcome : report.promises()) {
-            if (outcome.broken() > 0) {
+            if (outcome.broken() > 0 && outcome.promise() == Promise.GENERATOR_KEEPS_TIME) {
+                // That spoils a measurement, but says nothing of the cluster's answers.
+                line("  This machine was too busy to send the load on time, which lengthened the waits above.");
+            } else if (outcome.broken() > 0) {
+                kept = false;
                 line("  BROKEN  %s", outcome.promise().words());
                 outcome.examples().forEach(example -> line("            %s", example));
             } else if (outcome.tested() > 0) {
@@ -166,10 +170,11 @@ public final class Demo {
         }
         out.println();
         line(
-                report.promisesKept()
+                kept
                         ? "The log went there and back under load, and no write was lost, doubled or reordered."
                         : "A promise was BROKEN.");
         line("The cluster has been stopped and removed. 'shardlog up' starts one to keep.");
+        return kept;
     }
 
     private static long total(JsonNode hits) {

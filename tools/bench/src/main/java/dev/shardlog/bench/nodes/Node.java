@@ -55,6 +55,7 @@ public final class Node {
     private final Path data;
     private final Path savedDisks;
     private final Impose imposed;
+    private final boolean fragile;
     private final Map<String, Impairment> impairments = new HashMap<>();
     private final Map<String, Event.Brownout> brownouts = new HashMap<>();
     private final List<String> deaths = new CopyOnWriteArrayList<>();
@@ -65,7 +66,14 @@ public final class Node {
     private int kills;
     private long version;
 
-    Node(LocalCluster cluster, Control control, Manifest.Entry entry, Path configFile, Impose imposed) {
+    Node(
+            LocalCluster cluster,
+            Control control,
+            Manifest.Entry entry,
+            Path configFile,
+            Impose imposed,
+            boolean fragile) {
+        this.fragile = fragile;
         this.cluster = cluster;
         this.control = control;
         this.entry = entry;
@@ -229,8 +237,8 @@ public final class Node {
             return;
         }
         if (config.allowFaults()) {
-            Impair impair =
-                    new Impair(++version, impairments.values().stream().reduce(Impairment.NONE, Impairment::and));
+            Impair impair = new Impair(
+                    ++version, impairments.values().stream().reduce(Impairment.NONE, Impairment::and), fragile);
             Calls.insist(() -> askAlive(impair));
         }
         if (role() == Role.OBJECT_STORE) {

@@ -27,7 +27,9 @@ public final class Nodes {
     private final List<Node> all = new ArrayList<>();
     private boolean closed;
 
-    public Nodes(LocalCluster cluster, Path dir, Scenario.@Nullable ObjectStore store) throws IOException {
+    /** {@code fragile} says whether a power loss may come. */
+    public Nodes(LocalCluster cluster, Path dir, Scenario.@Nullable ObjectStore store, boolean fragile)
+            throws IOException {
         this.cluster = cluster;
         this.dir = dir;
         this.manifest = cluster.manifest();
@@ -41,7 +43,7 @@ public final class Nodes {
                         new Impose.Trouble(1, store.errorFraction(), 0, 0, 0, 0));
         this.control = new Control(cluster.credentials());
         for (Manifest.Entry entry : manifest.nodes()) {
-            all.add(new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed));
+            all.add(new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed, fragile));
         }
     }
 

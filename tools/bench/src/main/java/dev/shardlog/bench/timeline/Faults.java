@@ -42,7 +42,7 @@ public final class Faults {
         this.nodes = nodes;
         this.switches = switches;
         this.traffic = traffic;
-        this.picker = new Picker(stage, nodes);
+        this.picker = new Picker(stage, nodes, switches);
     }
 
     /** Whether an event needs the nodes' cooperation, and not only signals and folders. */

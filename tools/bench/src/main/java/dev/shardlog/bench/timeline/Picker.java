@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,10 +30,12 @@ final class Picker {
 
     private final Stage stage;
     private final Nodes nodes;
+    private final Switches switches;
 
     private final Map<String, CompletableFuture<List<Node>>> picked = new ConcurrentHashMap<>();
 
-    Picker(Stage stage, Nodes nodes) {
+    Picker(Stage stage, Nodes nodes, Switches switches) {
+        this.switches = switches;
         this.stage = stage;
         this.nodes = nodes;
     }
@@ -65,9 +68,16 @@ final class Picker {
                 shuffled.sort(Comparator.comparing(node -> !node.isAwake()));
                 yield count > shuffled.size() ? List.of() : shuffled.subList(0, count);
             }
-            case Pick.Leader _ -> ofRole.stream().anyMatch(node -> node.role() == Role.METADATA) ? List.of(leader()) : ofRole.stream().limit(1).toList();
+            case Pick.Leader _ ->
+                ofRole.stream().anyMatch(node -> node.role() == Role.METADATA)
+                        ? List.of(leader())
+                        : ofRole.stream().limit(1).toList();
             case Pick.Serving(int number) -> {
-                Set<String> serving = serving(number);
+                // The chains that are polled anyway name the writer, so a fault on it is not delayed by asking.
+                Set<String> serving = fault.role().equals(Role.WRITER.label())
+                        ? Set.of(Objects.requireNonNullElse(
+                                switches.view().shards().get(number).writer(), ""))
+                        : serving(number);
                 List<Node> candidates = ofRole.stream()
                         .filter(node -> serving.contains(node.name()))
                         .toList();

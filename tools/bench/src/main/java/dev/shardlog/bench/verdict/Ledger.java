@@ -18,7 +18,6 @@ public final class Ledger {
     private volatile long ackedEnd;
     private long sentWrites;
     private long ackedWrites;
-    
 
     /** Positions below {@code base} were written before this run. */
     public Ledger(int shard, long base, Verdict verdict) {
@@ -86,7 +85,7 @@ public final class Ledger {
 
     /** Takes a record that another user of a shared cluster wrote. */
     public synchronized void readForeign(long position) {
-        
+
         meet(position, Slots.READ, 0);
         meet(position, Slots.ACKED, 0);
     }

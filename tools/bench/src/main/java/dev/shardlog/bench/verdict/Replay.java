@@ -28,11 +28,13 @@ public final class Replay {
     public static final class Get {
         private final String id;
         /** Every write below this position was acknowledged before the call. */
- private final long oldest;
+        private final long oldest;
+
         private final List<State> states = new ArrayList<>();
         private long since;
         /** How many writes had been sent when it returned. */
- private long newest = Long.MAX_VALUE;
+        private long newest = Long.MAX_VALUE;
+
         private long answer;
 
         private Get(String id, long oldest) {
@@ -53,7 +55,6 @@ public final class Replay {
     public Replay(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
         this.verdict = verdict;
-        
     }
 
     /** Takes the next records of the log. */

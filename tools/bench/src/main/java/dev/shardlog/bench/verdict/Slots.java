@@ -38,7 +38,7 @@ final class Slots {
     /** This runs on the client's thread for every write, where a look-up is several cache misses. */
     private Page recent = new Page();
 
- private int recentNumber = -1;
+    private int recentNumber = -1;
 
     Slots(long base) {
         this.base = base;

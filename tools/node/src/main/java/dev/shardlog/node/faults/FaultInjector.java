@@ -23,7 +23,7 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 /** Puts one node's loops, networks, S3 calls and disk under the control of {@link Impair} and {@link PowerLoss}. */
 public final class FaultInjector implements Decorator {
     private final Path folder;
-    private volatile Impair latest = new Impair(0, Impairment.NONE);
+    private volatile Impair latest = new Impair(0, Impairment.NONE, true);
     private @Nullable FragileDisk disk;
 
     /** {@code folder} is the one behind the node's disk. */
@@ -50,7 +50,7 @@ public final class FaultInjector implements Decorator {
     @Override
     public synchronized Disk disk(Disk real) throws IOException {
         if (disk == null) {
-            disk = new FragileDisk(real, folder, new SplittableRandom());
+            disk = new FragileDisk(real, folder, new SplittableRandom(), () -> latest.fragile());
         }
         return disk;
     }

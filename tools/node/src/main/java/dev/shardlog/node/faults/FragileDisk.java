@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -46,12 +47,14 @@ final class FragileDisk implements Disk {
     private final Path folder;
     private final Path spares;
     private final RandomGenerator random;
+    private final BooleanSupplier fragile;
     private final Map<String, Unsynced> files = new TreeMap<>();
     private final Deque<FolderChange> folderChanges = new ArrayDeque<>();
     private long changes;
     private boolean off;
 
-    FragileDisk(Disk real, Path folder, RandomGenerator random) throws IOException {
+    FragileDisk(Disk real, Path folder, RandomGenerator random, BooleanSupplier fragile) throws IOException {
+        this.fragile = fragile;
         this.real = real;
         this.folder = folder;
         this.random = random;
@@ -86,14 +89,24 @@ final class FragileDisk implements Disk {
     }
 
     @Override
-    public synchronized File open(String name) throws IOException {
+    public File open(String name) throws IOException {
+        return open(name, false);
+    }
+
+    @Override
+    public File openDirect(String name) throws IOException {
+        return open(name, true);
+    }
+
+    private synchronized File open(String name, boolean direct) throws IOException {
         awaitPower();
         boolean created = !Files.exists(folder.resolve(name));
-        File file = real.open(name);
+        File plain = real.open(name);
+        File file = direct ? real.openDirect(name) : plain;
         if (created) {
             remember(() -> real.delete(name), spare());
         }
-        return new FragileFile(file, files.computeIfAbsent(name, absent -> new Unsynced()));
+        return new FragileFile(file, plain, files.computeIfAbsent(name, absent -> new Unsynced()));
     }
 
     @Override
@@ -167,7 +180,9 @@ final class FragileDisk implements Disk {
 
     private Path keep(String name) throws IOException {
         Path spare = spare();
-        return Files.exists(folder.resolve(name)) ? Files.createLink(spare, folder.resolve(name)) : spare;
+        return fragile.getAsBoolean() && Files.exists(folder.resolve(name))
+                ? Files.createLink(spare, folder.resolve(name))
+                : spare;
     }
 
     private void restore(Path spare, String name) throws IOException {
@@ -195,9 +210,13 @@ final class FragileDisk implements Disk {
 
     private final class FragileFile implements File {
         private final File file;
+        /** The same file, opened so that it can be read at any alignment. */
+        private final File plain;
+
         private final Unsynced unsynced;
 
-        FragileFile(File file, Unsynced unsynced) {
+        FragileFile(File file, File plain, Unsynced unsynced) {
+            this.plain = plain;
             this.file = file;
             this.unsynced = unsynced;
         }
@@ -217,6 +236,10 @@ final class FragileDisk implements Disk {
 
         @Override
         public void write(long offset, ByteBuffer from) throws IOException {
+            if (!fragile.getAsBoolean()) {
+                file.write(offset, from);
+                return;
+            }
             synchronized (FragileDisk.this) {
                 note(offset, from.remaining());
                 file.write(offset, from);
@@ -253,6 +276,7 @@ final class FragileDisk implements Disk {
         @Override
         public void close() throws IOException {
             file.close();
+            plain.close();
         }
 
         private void note(long offset, int length) throws IOException {
@@ -262,7 +286,7 @@ final class FragileDisk implements Disk {
                 unsynced.syncedSize = size;
             }
             byte[] old = new byte[Math.clamp(size - offset, 0, length)];
-            file.read(offset, ByteBuffer.wrap(old));
+            plain.read(offset, ByteBuffer.wrap(old));
             unsynced.changes.addLast(new Change(++changes, offset, length, old));
             unsynced.bytes += old.length;
             while (unsynced.bytes > MOST_UNDO_BYTES_PER_FILE) {

@@ -3,5 +3,9 @@ package dev.shardlog.node.faults;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 
-/** Replaces a node's impairment, unless one with a higher {@code version} has come first. */
-public record Impair(long version, Impairment impairment) implements Request<Done> {}
+/**
+ * Replaces a node's impairment, unless one with a higher {@code version} has come first.
+ *
+ * @param fragile whether a {@link PowerLoss} may come. Being ready for one costs a read before each write
+ */
+public record Impair(long version, Impairment impairment, boolean fragile) implements Request<Done> {}

@@ -23,7 +23,7 @@ class FragileDiskTest {
         Set<String> outcomes = new TreeSet<>();
         for (int seed = 0; seed < SEEDS; seed++) {
             Path folder = root.resolve("disk-" + seed);
-            FragileDisk disk = new FragileDisk(new FolderDisk(folder), folder, new SplittableRandom(seed));
+            FragileDisk disk = new FragileDisk(new FolderDisk(folder), folder, new SplittableRandom(seed), () -> true);
             disk.replace("vote", filled(8, 1));
             try (Disk.File log = disk.open("log");
                     Disk.File draft = disk.open("draft")) {
