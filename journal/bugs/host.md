@@ -2,6 +2,6 @@
 
 | Bug | Found by | Test |
 |---|---|---|
-| A writer's process listened and did nothing: the switch over roles lacked its case, and the compiler does not ask a switch statement on an enum to be exhaustive. `up` then waited five minutes in silence, and now says what it waits for | The first `up` | `EndToEndTest` |
+| A writer's process listened and did nothing: the switch over roles lacked its case. It is now a switch expression, which must be exhaustive. `up` then waited five minutes in silence, and now says what it waits for | The first `up` | `EndToEndTest` |
 | An indexer resolved its folder against the working directory, so all local indexers would have shared one | Reading the code | `EndToEndTest` |
 | Health stayed yellow for ever after a restart, waiting for brokers to record new incarnations on ended segments, which they never do | `down`, then `up` | `EndToEndTest` |

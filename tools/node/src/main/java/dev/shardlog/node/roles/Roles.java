@@ -10,6 +10,7 @@ import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.objectstore.ObjectStore;
 import java.io.IOException;
+import java.util.function.BiConsumer;
 
 /** Which class builds each role. */
 public final class Roles {
@@ -25,14 +26,19 @@ public final class Roles {
     }
 
     public static void start(Node node, Host main) {
-        switch (node.config().role()) {
-            case METADATA -> MetadataRole.start(node, main);
-            case COORDINATOR -> main.build(() -> new Coordinator(main.loop(), main.metadata(), main.presence()));
-            case WRITER -> WriterRole.start(node, main);
-            case BROKER -> BrokerRole.start(node, main);
-            case OBJECT_LOG -> ObjectLogRole.start(node, main);
-            case OBJECT_STORE -> ObjectStoreRole.start(node, main);
-            case INDEXER -> IndexerRole.start(node, main);
-        }
+        BiConsumer<Node, Host> assembly = switch (node.config().role()) {
+            case METADATA -> MetadataRole::start;
+            case COORDINATOR -> Roles::startCoordinator;
+            case WRITER -> WriterRole::start;
+            case BROKER -> BrokerRole::start;
+            case OBJECT_LOG -> ObjectLogRole::start;
+            case OBJECT_STORE -> ObjectStoreRole::start;
+            case INDEXER -> IndexerRole::start;
+        };
+        assembly.accept(node, main);
+    }
+
+    private static void startCoordinator(Node node, Host host) {
+        host.build(() -> new Coordinator(host.loop(), host.metadata(), host.presence()));
     }
 }
