@@ -324,6 +324,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Classes from an ordinary build would count as up to date, and never meet the linters. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

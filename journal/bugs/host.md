@@ -5,3 +5,4 @@
 | A writer's process listened and did nothing: the switch over roles lacked its case. It is now a switch expression, which must be exhaustive. `up` then waited five minutes in silence, and now says what it waits for | The first `up` | `EndToEndTest` |
 | An indexer resolved its folder against the working directory, so all local indexers would have shared one | Reading the code | `EndToEndTest` |
 | Health stayed yellow for ever after a restart, waiting for brokers to record new incarnations on ended segments, which they never do | `down`, then `up` | `EndToEndTest` |
+| `test` skipped Error Prone on every class that the launcher had already compiled. Linted builds now have a folder of their own | Modules that took 0.1 s in a CI run | None: it is the build's own layout |
