@@ -61,18 +61,21 @@ final class Lane {
             lastSequence = 0;
         }
         lastUsedNs = nowNs;
-        part.sequence = ++lastSequence;
-        part.queuedNs = nowNs;
-        unsent.addLast(part);
-        router.schedule(this);
+        enqueue(part, ++lastSequence, nowNs);
     }
 
     /** Takes the only entry of a lane whose caller does the numbering, and sends one request at a time. */
     void addNumbered(Part part, ProducerId id, long sequence) {
         producer = id;
         pipelined = false;
-        lastSequence = sequence - 1;
-        add(part, loop.nowNs());
+        enqueue(part, sequence, loop.nowNs());
+    }
+
+    private void enqueue(Part part, long sequence, long nowNs) {
+        part.sequence = sequence;
+        part.queuedNs = nowNs;
+        unsent.addLast(part);
+        router.schedule(this);
     }
 
     /** The next entry that may be sent now, with its header filled in. */
