@@ -1,6 +1,7 @@
 package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
@@ -15,12 +16,14 @@ import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.log.Takeover;
 import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -171,7 +174,13 @@ public final class Writer {
             return completedFuture(Duration.ZERO);
         }
         SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();
-        return Probe.run(loop, backends.apply(backend), spare, limit);
+        // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend.
+        return Probe.run(loop, backends.apply(backend), spare, limit)
+                .exceptionallyCompose(
+                        failure -> metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
+                                        && !Failure.of(failure).isPassing()
+                                ? probe(backend, limit)
+                                : failedFuture(failure));
     }
 
     private void watchBackends() {

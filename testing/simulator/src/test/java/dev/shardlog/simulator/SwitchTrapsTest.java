@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
@@ -19,7 +20,9 @@ import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -180,15 +183,30 @@ class SwitchTrapsTest {
         Scene scene = new Scene(2, BROKERS);
         scene.clients.pipeline(Duration.ofMillis(20), ProducerOptions.DEFAULT);
         scene.clients.consumer("eager", true).follow().commit();
+        // The first request of each kind is held, and a random share of the rest.
+        Set<Class<?>> kinds = new HashSet<>();
         Wires.Rule late = scene.world
                 .wires()
-                .hold(message -> !message.answer() && scene.world.random().nextInt(20) == 0);
+                .hold(message -> !message.answer()
+                        && (kinds.add(
+                                        message.request() instanceof MetadataProtocol.CommitCommand commit
+                                                ? commit.command().getClass()
+                                                : message.request().getClass())
+                                || scene.world.random().nextInt(20) == 0));
         scene.runMillis(4000);
         scene.switchTo(OBJECTS);
+        scene.until("over a hundred requests are held", () -> late.hits() > 100);
         late.stopMatching();
         scene.runMillis(4000);
         scene.switchTo(BROKERS);
-        assertThat(late.hits()).isGreaterThan(100);
+        assertThat(kinds)
+                .contains(
+                        Append.class,
+                        Command.Switch.class,
+                        Command.Clear.class,
+                        Command.Extend.class,
+                        Command.Pass.class);
+        assertThat(kinds).extracting(Class::getSimpleName).contains("AppendBlocks");
         late.lift();
         scene.runMillis(4000);
         assertThat(scene.shard(0).chain().head()).isZero();
