@@ -40,8 +40,12 @@ final class NodeProcesses {
 
     long start(Manifest.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
-        List<String> command = new ArrayList<>(List.of(
-                DETACH, Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        List<String> command = new ArrayList<>(List.of(DETACH));
+        if (attach && cluster.allowFaults()) {
+            // Twenty JVMs that restart at once would starve their parent, which has a load to send on time.
+            command.addAll(List.of("nice", "-n", "5"));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvm.of(node.role(), cluster));
         command.add("-D" + NodeMain.ATTACHED + "=" + attach);
         command.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
