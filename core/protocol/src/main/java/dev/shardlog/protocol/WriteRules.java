@@ -11,12 +11,15 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Decides which writes may enter the log. Each refusal is a {@link Failure} that names its cause. */
 public final class WriteRules {
     private static final Pattern INDEX_NAME = Pattern.compile("(?!\\.\\.?$)[^_+\\-][^\\p{Cntrl}]*");
     private static final Pattern FORBIDDEN_IN_INDEX = Pattern.compile("[\\p{Lu}\\p{Cntrl}\\\\/*?\"<>|,#: ]");
     private static final JsonFactory JSON = JsonFactory.builder()
+            // The default pool is one queue for all threads, which they would contend for on every write.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Limits.DOCUMENT_DEPTH)
