@@ -266,12 +266,15 @@ public final class Run {
             stage.clock().sleepUntil(endS);
             Spread recent = Spread.of(stage.history().waits(Set.of()), endS - 2, endS - 1);
             stage.say()
-                    .accept(String.format(
-                            Locale.ROOT,
-                            "%,d writes/s acknowledged, p50 %.1f ms, p99 %.1f ms",
-                            recent.count(),
-                            recent.p50(),
-                            recent.p99()));
+                    .accept(
+                            recent.count() == 0
+                                    ? "no recent write has been acknowledged"
+                                    : String.format(
+                                            Locale.ROOT,
+                                            "%,d writes/s acknowledged, p50 %.1f ms, p99 %.1f ms",
+                                            recent.count(),
+                                            recent.p50(),
+                                            recent.p99()));
             stage.verdict().outcomes().stream()
                     .filter(outcome -> !outcome.examples().isEmpty() && told.add(outcome.promise()))
                     .forEach(outcome ->
