@@ -15,7 +15,7 @@ public interface Loop extends Executor {
         void cancel();
     }
 
-    /** Monotonic time, comparable only on this loop. */
+    /** Monotonic time, comparable only on this loop. Its origin is arbitrary, so 0 means nothing. */
     long nowNs();
 
     /** Microseconds since 1970. It may jump either way, so it never carries safety. */

@@ -7,17 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.Router;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -43,10 +47,9 @@ class DuplicateTrapsTest {
     }
 
     @Test
-    @Tag("trap-3")
     @Tag("trap-29")
     @Tag("trap-31")
-    void aWriteBeyondTheWinningEndIsWrittenAgainThoughALoserHadFoundIt() {
+    void aWriteThatReachedOnlyTheProducerTableIsWrittenAgain() {
         Scene scene = new Scene(1, BROKERS);
         String old = scene.owner(0);
         Wires.Rule unsent = scene.world.wires().drop(scene.between(old, "broker", false));
@@ -73,6 +76,23 @@ class DuplicateTrapsTest {
         assertThat(call.await().position()).isEqualTo(1);
         scene.cluster.reboot(loser);
         assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void aNumberedResendKeepsItsProducerOnAMachineThatHasBeenUpForDays() {
+        Scene scene = new Scene(1, BROKERS);
+        SimNode gateway = IntStream.range(0, 64)
+                .mapToObj(number -> scene.world.start("gateway-" + number))
+                .filter(node -> node.nowNs() > Duration.ofDays(2).toNanos())
+                .findFirst()
+                .orElseThrow();
+        Router router = scene.clients.router(gateway);
+        Scene.Call call = scene.new Call(ProducerId.issue(scene.app), 2, 0);
+        Ack first = call.await();
+        assertThat(scene.world.await(
+                        router.appendNumbered(call.producer, call.sequence, call.writes, Duration.ofSeconds(10))))
+                .containsExactly(first);
+        assertThat(scene.verify()).isEqualTo(1);
     }
 
     @Test

@@ -24,6 +24,10 @@ public final class SimNode implements Loop {
     private final SimDisk disk;
     private final SimNetwork network;
     private final RandomGenerator random;
+
+    /** Up to a year either way. A real monotonic clock has no known origin, so code must not lean on this one's. */
+    private final long originNs;
+
     private final List<Runnable> frozen = new ArrayList<>();
     private Consumer<Throwable> onFatal;
     private boolean alive = true;
@@ -35,7 +39,9 @@ public final class SimNode implements Loop {
         this.name = name;
         this.disk = disk;
         this.network = new SimNetwork(this, world.wires());
-        this.random = new SplittableRandom(world.random().nextLong());
+        long seed = world.random().nextLong();
+        this.random = new SplittableRandom(seed);
+        this.originNs = seed >> 8;
         this.onFatal = cause -> world.fail(name, cause);
     }
 
@@ -86,7 +92,7 @@ public final class SimNode implements Loop {
 
     @Override
     public long nowNs() {
-        return world.nowNs();
+        return originNs + world.nowNs();
     }
 
     @Override
@@ -131,7 +137,7 @@ public final class SimNode implements Loop {
     @Override
     public Worker worker(String lane) {
         return new Worker() {
-            private long freeAtNs;
+            private long freeAtNs = nowNs();
 
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
