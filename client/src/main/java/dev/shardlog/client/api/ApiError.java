@@ -17,6 +17,11 @@ public record ApiError(Detail error, int status) {
     }
 
     public static ApiError of(Failure failure) {
+        ApiError byKind = byKind(failure);
+        return failure.label().isEmpty() ? byKind : of(byKind.status(), failure.label(), failure.getMessage());
+    }
+
+    private static ApiError byKind(Failure failure) {
         String reason = failure.getMessage();
         return switch (failure.kind()) {
             case INVALID -> of(400, "illegal_argument_exception", reason);
@@ -33,6 +38,9 @@ public record ApiError(Detail error, int status) {
 
     /** For a call on an index, where OpenSearch has types of its own. */
     public static ApiError aboutIndex(Failure failure) {
+        if (!failure.label().isEmpty()) {
+            return of(failure);
+        }
         return switch (failure.kind()) {
             case NOT_FOUND -> of(404, "index_not_found_exception", failure.getMessage());
             case CONFLICT -> of(400, "resource_already_exists_exception", failure.getMessage());

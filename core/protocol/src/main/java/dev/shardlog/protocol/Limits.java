@@ -1,5 +1,7 @@
 package dev.shardlog.protocol;
 
+import java.time.Duration;
+
 /** The sizes past which a write is refused. */
 public final class Limits {
     public static final int INDEX_NAME_BYTES = 255;
@@ -11,6 +13,9 @@ public final class Limits {
 
     /** How many entries one producer may have unanswered in one shard. */
     public static final int PIPELINE_DEPTH = 1024;
+
+    /** How long a shard remembers an idempotency key, at least. */
+    public static final Duration KEY_LIFETIME = Duration.ofMinutes(5);
 
     private Limits() {}
 }

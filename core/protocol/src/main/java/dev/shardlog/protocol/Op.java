@@ -12,7 +12,11 @@ public enum Op {
     SET(2),
     /** Adds to numbers in the document, if it exists. */
     ADD(3),
-    DELETE(4);
+    DELETE(4),
+    /** Deletes what the shard holds of an index. Deleting the index logs one in every shard. */
+    DROP(5),
+    /** Binds an idempotency key to one request. It changes no document. */
+    CLAIM(6);
 
     private static final List<Op> ALL = List.of(values());
 
@@ -22,6 +26,11 @@ public enum Op {
         this.code = (byte) code;
     }
 
+    /** Whether it is about one document, as all that a producer sends are. */
+    public boolean isForDocument() {
+        return this != DROP && this != CLAIM;
+    }
+
     /** The name that the HTTP API uses. */
     public String label() {
         return name().toLowerCase(Locale.ROOT);
@@ -29,7 +38,7 @@ public enum Op {
 
     public static Op labelled(String label) {
         for (Op op : ALL) {
-            if (op.label().equals(label)) {
+            if (op.isForDocument() && op.label().equals(label)) {
                 return op;
             }
         }

@@ -54,8 +54,10 @@ public final class WriteRules {
                 || FORBIDDEN_IN_INDEX.matcher(index).find()
                 || index.getBytes(UTF_8).length > Limits.INDEX_NAME_BYTES) {
             throw Failure.invalid("invalid index name '" + index + "': it must be lower case, have 1 to "
-                    + Limits.INDEX_NAME_BYTES + " bytes, not start with _, - or +, and not hold a space or any of"
-                    + " \\/*?\"<>|,#:");
+                            + Limits.INDEX_NAME_BYTES
+                            + " bytes, not start with _, - or +, and not hold a space or any of"
+                            + " \\/*?\"<>|,#:")
+                    .as("invalid_index_name_exception");
         }
     }
 

@@ -31,10 +31,16 @@ public final class Failure extends RuntimeException {
     }
 
     private final Kind kind;
+    private final String label;
 
     public Failure(Kind kind, String message) {
+        this(kind, message, "");
+    }
+
+    private Failure(Kind kind, String message, String label) {
         super(message, null, false, false);
         this.kind = kind;
+        this.label = label;
     }
 
     public static Failure retryable(String message) {
@@ -70,6 +76,16 @@ public final class Failure extends RuntimeException {
 
     public Kind kind() {
         return kind;
+    }
+
+    /** The same failure, with a name that is finer than its kind. The HTTP API shows it, but it stays on this node. */
+    public Failure as(String label) {
+        return new Failure(kind, getMessage(), label);
+    }
+
+    /** Empty unless {@link #as} gave it one. */
+    public String label() {
+        return label;
     }
 
     /** Whether sending the same request again can help. */

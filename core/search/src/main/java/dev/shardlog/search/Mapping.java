@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fields of one index, as of some state of the metadata. Later states only add fields.
  *
+ * @param index the {@linkplain Names#scope scope} of its documents and fields, which no other index ever has
  * @param version rises whenever a field is added
  * @param fields by dotted path; every object on the way to a field has an entry too
  */
@@ -21,6 +22,11 @@ public record Mapping(String index, long version, Map<String, Field> fields) {
 
     private static final Set<String> RESERVED =
             Set.of("_id", "_index", "_source", "_version", "_seq_no", "_primary_term", "_routing");
+
+    /** The index's name as users know it. */
+    public String name() {
+        return Names.nameOf(index);
+    }
 
     /** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
     public @Nullable Field searchable(String path) {

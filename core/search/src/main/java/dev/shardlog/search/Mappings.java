@@ -3,7 +3,6 @@ package dev.shardlog.search;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The mappings in the metadata. Any thread may read them.
  *
  * <pre>
- * indexes/INDEX        empty; rewritten with each new field, so its version guards the whole mapping
- * fields/INDEX/PATH    a {@link Field}, written once
+ * indexes/SCOPE        empty; rewritten with each new field, so its version guards the whole mapping
+ * fields/SCOPE/PATH    a {@link Field}, written once
  * </pre>
  */
 public final class Mappings {
-    public static final int MAX_INDEXES = 1000;
-
-    private static final String INDEXES = "indexes/";
+    static final String INDEXES = "indexes/";
 
     private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
 
@@ -38,11 +35,12 @@ public final class Mappings {
         if (known != null && known.version() >= guard.version()) {
             return known;
         }
+        if (known == null) {
+            decoded.keySet().removeIf(other -> !state.values().containsKey(INDEXES + other));
+        }
         Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
         String prefix = fieldPrefix(index);
-        // '0' follows '/', so this range holds every path, whatever character it starts with.
-        state.values()
-                .subMap(prefix, "fields/" + index + "0")
+        storedFields(state, index)
                 .forEach((key, stored) -> fields.computeIfAbsent(
                         key.substring(prefix.length()), path -> Wire.decode(stored.bytes(), Field.class)));
         Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields));
@@ -50,8 +48,24 @@ public final class Mappings {
         return mapping;
     }
 
-    public static boolean hasRoomForIndex(ClusterState state) {
-        return state.values(INDEXES).size() < MAX_INDEXES;
+    /** The one index that a name or an alias stands for. */
+    public Mapping resolve(ClusterState state, String name) {
+        return require(state, Names.onlyIndex(state, name));
+    }
+
+    /** The indexes of a list of names, aliases and patterns, such as {@code a,b*}, in name order and each once. */
+    public List<Mapping> resolveAll(ClusterState state, String expression) {
+        return Names.indexes(state, expression).stream()
+                .map(index -> require(state, index))
+                .toList();
+    }
+
+    private Mapping require(ClusterState state, String index) {
+        Mapping mapping = find(state, Names.settledScope(state, index));
+        if (mapping == null) {
+            throw Names.noSuchIndex(index);
+        }
+        return mapping;
     }
 
     /**
@@ -67,13 +81,7 @@ public final class Mappings {
         expected.put(INDEXES + index, known == null ? 0 : known.version());
         writes.put(INDEXES + index, new byte[0]);
         if (known == null) {
-            if (!hasRoomForIndex(state)) {
-                throw Failure.invalid("the cluster has " + MAX_INDEXES + " indexes, which is the limit");
-            }
-            // Creations take turns, or two at once could pass the limit, and replicas could disagree about one.
-            Stored turn = state.values().get("index-creation");
-            expected.put("index-creation", turn == null ? 0 : turn.version());
-            writes.put("index-creation", new byte[0]);
+            Names.register(state, index, expected, writes);
         }
         Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
         wanted.forEach((path, field) -> {
@@ -84,6 +92,11 @@ public final class Mappings {
             }
         });
         return new Command.Put(expected, writes, List.of());
+    }
+
+    static Map<String, Stored> storedFields(ClusterState state, String index) {
+        // '0' follows '/', so this range holds every path, whatever character it starts with.
+        return state.values().subMap(fieldPrefix(index), "fields/" + index + "0");
     }
 
     private static String fieldPrefix(String index) {

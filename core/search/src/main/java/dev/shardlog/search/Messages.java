@@ -13,6 +13,15 @@ public final class Messages {
 
     public record Found(boolean indexExists, @Nullable Document document) {}
 
+    /** Asks what some writes did, once they have been applied. */
+    public record GetOutcomes(List<Places> partitions) implements Request<Outcomes> {}
+
+    /** Where some writes of one partition lie, pair by pair. */
+    public record Places(int[] shards, long[] positions) {}
+
+    /** @param encoded an {@link Outcome} for each place, in the order asked */
+    public record Outcomes(byte[] encoded) {}
+
     /**
      * A partition to search.
      *

@@ -265,11 +265,7 @@ public final class SearchClient {
     }
 
     private Mapping mappingOf(ClusterState state, String index) {
-        Mapping mapping = mappings.find(state, index);
-        if (mapping == null) {
-            throw new Failure(Failure.Kind.NOT_FOUND, "no such index [" + index + "]");
-        }
-        return mapping;
+        return mappings.resolve(state, index);
     }
 
     private CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {

@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.search.Mappings;
 import dev.shardlog.search.Messages;
+import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Indexer {
                 Messages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));
         network.serve(Messages.SearchPartitions.class, this::search);
+        network.serve(Messages.GetOutcomes.class, this::outcomes);
         network.serve(
                 Messages.HoldShard.class,
                 hold -> holding(hold.shard()).replica().hold(hold.shard()));
@@ -110,6 +112,15 @@ public final class Indexer {
                                 .awaitSearchable(request.targets().get(i).floors()))
                         .toList())
                 .thenCompose(reached -> searches.run(replicas, request.search()));
+    }
+
+    private CompletableFuture<Messages.Outcomes> outcomes(Messages.GetOutcomes request) {
+        return Futures.all(request.partitions().stream()
+                        .map(places ->
+                                holding(places.shards()[0]).replica().outcomes(places.shards(), places.positions()))
+                        .toList())
+                .thenApply(parts -> new Messages.Outcomes(
+                        Outcome.encode(parts.stream().flatMap(List::stream).toList())));
     }
 
     /** Tells cleanup what this node will never need again, even if it loses its disk. */

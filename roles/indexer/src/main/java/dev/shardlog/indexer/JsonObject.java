@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -18,6 +19,9 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A JSON object as spans of its bytes. Changing it copies the other members as they are, so numbers keep their digits
@@ -31,6 +35,11 @@ final class JsonObject {
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(Limits.DOCUMENT_DEPTH)
                     .build())
+            .build();
+
+    private static final JsonMapper EXACT = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
     /** The name's opening quote is at {@code start}. */
@@ -97,6 +106,27 @@ final class JsonObject {
             }
         });
         return Arrays.copyOf(out.put((byte) '}').array(), out.position());
+    }
+
+    /** Whether {@link #merge} would change no value, however the two spell it. */
+    boolean holds(JsonObject patch) {
+        return patch.members.entrySet().stream().allMatch(member -> {
+            Span old = members.get(member.getKey());
+            return old != null && holds(old, patch, member.getValue());
+        });
+    }
+
+    private boolean holds(Span old, JsonObject patch, Span change) {
+        if (Arrays.equals(bytes, old.valueStart(), old.end(), patch.bytes, change.valueStart(), change.end())) {
+            return true;
+        }
+        return old.kind() == change.kind()
+                && switch (old.kind()) {
+                    case START_OBJECT -> new JsonObject(value(old)).holds(new JsonObject(patch.value(change)));
+                    case START_ARRAY, VALUE_STRING, VALUE_NUMBER_FLOAT ->
+                        EXACT.readTree(value(old)).equals(EXACT.readTree(patch.value(change)));
+                    default -> false;
+                };
     }
 
     /** The patch that adds these amounts to this object's numbers, exactly. Absent and null count as 0. */

@@ -7,9 +7,9 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.Document;
 import dev.shardlog.search.Field;
 import dev.shardlog.search.Messages;
+import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +54,7 @@ final class Replica {
     private final Feeds feeds;
     private final Waiters waiters;
     private final Lag lag;
+    private final RecentOutcomes outcomes;
     private final Trigger applySoon;
     private final Trigger refreshSoon;
     private final long[] demanded;
@@ -90,6 +91,7 @@ final class Replica {
         this.committed = applied;
         this.demanded = applied.clone();
         this.waiters = new Waiters(loop, around.name());
+        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
         this.refreshSoon = new Trigger(loop, around.tuning().refreshPeriod(), () -> {
@@ -129,6 +131,7 @@ final class Replica {
             applied = progress.positions();
             changedBytes = progress.changedBytes();
             noteFailures(progress);
+            outcomes.add(progress.outcomes());
             feeds.advance(works, progress);
             waiters.check(false);
             if (moved) {
@@ -201,12 +204,31 @@ final class Replica {
         int slot = slotOf(get.shard());
         queuedGets++;
         return waiters.until(() -> applied[slot] >= get.tail())
-                .thenCompose(reached -> run(lanes.apply(), () -> {
-                    Document document = applier.find(get.index(), get.id());
-                    ClusterState state = around.metadata().state();
-                    return new Messages.Found(around.mappings().find(state, get.index()) != null, document);
-                }))
+                .thenCompose(reached ->
+                        run(lanes.apply(), () -> applier.get(around.metadata().state(), slot, get.index(), get.id())))
                 .whenComplete((found, error) -> queuedGets--);
+    }
+
+    /** The outcomes at these positions of this partition's shards, once they have been applied. */
+    CompletableFuture<List<Outcome>> outcomes(int[] shards, long[] positions) {
+        int[] slots = Arrays.stream(shards).map(this::slotOf).toArray();
+        long[] floors = new long[applied.length];
+        for (int i = 0; i < slots.length; i++) {
+            floors[slots[i]] = Math.max(floors[slots[i]], positions[i] + 1);
+        }
+        return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> {
+            Outcome[] found = new Outcome[slots.length];
+            Arrays.setAll(found, i -> outcomes.at(slots[i], positions[i]));
+            if (Arrays.stream(found).allMatch(Outcome::isKnown)) {
+                return CompletableFuture.completedFuture(List.of(found));
+            }
+            return run(lanes.apply(), () -> {
+                for (int i = 0; i < found.length; i++) {
+                    found[i] = found[i].isKnown() ? found[i] : applier.notedOutcome(slots[i], positions[i]);
+                }
+                return List.of(found);
+            });
+        });
     }
 
     /** Completes once searches reflect every write below these positions. */

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -28,8 +29,9 @@ import org.apache.lucene.util.BytesRef;
  * version, seq_no and source), so it does not depend on their order in Lucene.
  *
  * @param newer by key, what is not in the view yet
+ * @param leftOut the scopes that do not count: notes, and indexes that are dropped but not yet purged
  */
-record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newer) {
+record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newer, Set<String> leftOut) {
     private static final int HASH_BITS = 256;
 
     /** Call once: it releases the view. */
@@ -39,14 +41,16 @@ record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newe
             for (LeafReaderContext leaf : view.getIndexReader().leaves()) {
                 TermsEnum indexes = Terms.getTerms(leaf.reader(), Schema.INDEX).iterator();
                 for (BytesRef index = indexes.next(); index != null; index = indexes.next()) {
-                    addIndexed(leaf.reader(), index.utf8ToString(), indexes.postings(null, PostingsEnum.NONE), sum);
+                    if (!leftOut.contains(index.utf8ToString())) {
+                        addIndexed(leaf.reader(), index.utf8ToString(), indexes.postings(null, PostingsEnum.NONE), sum);
+                    }
                 }
             }
         } finally {
             Store.release(view);
         }
         newer.forEach((key, change) -> {
-            if (change.document() != null) {
+            if (change.document() != null && !leftOut.contains(change.mapping().index())) {
                 sum.add(key, change.document());
             }
         });

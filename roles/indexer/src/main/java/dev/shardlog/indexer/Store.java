@@ -113,6 +113,9 @@ final class Store {
                 writer.deleteDocuments(replaced);
             }
         }
+        for (Batch.Purge purge : batch.purges()) {
+            writer.deleteDocuments(purge.query());
+        }
         views.maybeRefreshBlocking();
         positions = batch.positions();
     }

@@ -24,7 +24,7 @@ public final class Workload {
 
     private record HotKeys(Scenario.Hot spec, List<Integer> shards) {}
 
-    private static final List<Op> OPS = List.of(Op.values());
+    private static final List<Op> OPS = List.of(Op.UPSERT, Op.SET, Op.ADD, Op.DELETE);
     private static final Scenario.Size SMALL = new Scenario.Size(100, 0, 100, 100);
     private static final byte[] PRICE = "{\"price\":".getBytes(UTF_8);
     private static final byte[] STOCK = "{\"stock\":".getBytes(UTF_8);
@@ -131,6 +131,7 @@ public final class Workload {
                 yield Write.of(op, index, id, fields.pad());
             }
             case DELETE -> Write.delete(index, id);
+            case DROP, CLAIM -> throw new IllegalStateException(op + " is no part of a workload");
         };
         return new Drawn(shard, write);
     }

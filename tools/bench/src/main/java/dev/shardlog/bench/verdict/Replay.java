@@ -121,6 +121,8 @@ public final class Replay {
         switch (step.op()) {
             case UPSERT -> documents.put(step.id(), step.doc());
             case DELETE -> documents.remove(step.id());
+            case DROP -> documents.clear();
+            case CLAIM -> {}
             case SET -> Optional.ofNullable(documents.get(step.id())).ifPresent(old -> old.set(step.doc()));
             case ADD -> Optional.ofNullable(documents.get(step.id())).ifPresent(old -> old.add(step.doc()));
         }
