@@ -144,7 +144,8 @@ public final class Node {
             try {
                 if (isRunning() && loseUnsynced) {
                     signal("CONT");
-                    Calls.insist(() -> control.ask(entry.address(), new PowerLoss(), ASK_LIMIT));
+                    Calls.insist(() ->
+                            running.isAlive() ? control.ask(entry.address(), new PowerLoss(), ASK_LIMIT) : Done.now());
                 }
             } finally {
                 process = null;

@@ -7,6 +7,7 @@ import dev.shardlog.node.Decorator;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Worker;
@@ -43,7 +44,7 @@ public final class FaultInjector implements Decorator {
             latest = impair.version() > latest.version() ? impair : latest;
             return Done.now();
         });
-        real.serve(PowerLoss.class, request -> power.run(this::losePower));
+        real.serve(PowerLoss.class, request -> power.run(() -> losePower(loop)));
         return new ImpairedNetwork(loop, real, () -> latest.impairment());
     }
 
@@ -74,10 +75,12 @@ public final class FaultInjector implements Decorator {
         };
     }
 
-    private synchronized Done losePower() throws IOException {
+    /** The node stops rather than answers, because its loop may be the first to wait for the dead disk. */
+    private synchronized Done losePower(Loop loop) throws IOException {
         if (disk != null) {
             disk.losePower();
         }
+        loop.fail(Failure.unknown("its power was cut on request"));
         return Done.DONE;
     }
 }
