@@ -24,6 +24,6 @@ not lower. The writer counts its own 50 ms ticks rather than time, so that being
 
 ## Coming back
 
-A probe appends, seals and reads a segment that is never linked. Under the rule for segment ids it is an orphan, and needs no
+A probe appends to and reads a segment that is never linked. Under the rule for segment ids it is an orphan, and needs no
 cleanup of its own. The preflight of a switch is the same probe. In simulation, a store that is down for 4 s of every 6 is left
 once and not returned to.

@@ -24,7 +24,10 @@ public final class Probe implements Loglet.Listener {
 
     private Probe() {}
 
-    /** Appends, seals, finds the tail and reads back, within {@code limit}. Returns how long the append took. */
+    /**
+     * Appends and reads back, within {@code limit}, and returns how long the append took. It waits for no seal: a cut
+     * needs none, so slow seals must not keep shards off a backend.
+     */
     public static CompletableFuture<Duration> run(Loop loop, Backend backend, SegmentId spare, Duration limit) {
         Optional<Placement> placement = backend.place(spare.shard());
         if (placement.isEmpty()) {
@@ -39,9 +42,7 @@ public final class Probe implements Loglet.Listener {
         appender.append(Block.of(spare, 0, 1, payload));
         CompletableFuture<Duration> tried = probe.durable.thenCompose(done -> {
             Duration appendTook = Duration.ofNanos(loop.nowNs() - startNs);
-            return loglet.seal()
-                    .thenCompose(closed -> loglet.findTail())
-                    .thenCompose(tail -> loglet.read(0, 1, PAYLOAD_BYTES))
+            return loglet.read(0, 1, PAYLOAD_BYTES)
                     .thenApply(blocks -> {
                         require(
                                 blocks.getFirst().payload().equals(ByteBuffer.wrap(payload)),
@@ -49,7 +50,7 @@ public final class Probe implements Loglet.Listener {
                         return appendTook;
                     });
         });
-        return loop.within(limit, "a trial append, seal and read", tried)
+        return loop.within(limit, "a trial append and read", tried)
                 .whenComplete((took, failure) -> appender.close());
     }
 

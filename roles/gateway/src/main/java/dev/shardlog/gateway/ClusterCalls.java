@@ -35,7 +35,7 @@ interface ClusterCalls {
     /** Completes if a writer answers at all, which needs no metadata. */
     CompletableFuture<?> ping(Address writer, Duration timeout);
 
-    /** Completes if a writer can append, seal and read on a backend within {@code limit}. */
+    /** Completes if a writer can append and read on a backend within {@code limit}. */
     CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit);
 
     /** What each metadata member that is not at work waits for. It needs no leader. */

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
- * The preflight of a switch: every writer that owns a shard appends, seals and reads on the target.
+ * The preflight of a switch: every writer that owns a shard appends and reads on the target.
  *
  * <p>The first to succeed settles it. One writer that is paused or cut off must not keep an operator from backing out,
  * and a writer that cannot use the target falls back by itself.

@@ -102,6 +102,17 @@ class FallbackTest {
         assertThat(scene.cluster.condition("writer-1").figures()).containsEntry("fallbacks", 0L);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aPreflightWaitsForNoSeal(String target) {
+        Scene scene = new Scene(1, BROKERS);
+        scene.world.wires().hold(message -> message.request().getClass().getSimpleName().startsWith("Seal"));
+        Preflight.Passed passed = scene.world.await(scene.app
+                .network()
+                .call(World.addressOf(scene.owner(0)), new Preflight(target, 1000), Duration.ofSeconds(5)));
+        assertThat(passed.appendMicros()).isPositive();
+    }
+
     @Test
     void aPreflightPassesOrSaysWhyNot() {
         Scene scene = new Scene(1, BROKERS);
@@ -110,7 +121,7 @@ class FallbackTest {
                 .call(World.addressOf(scene.owner(0)), new Preflight(OBJECTS, 1000), Duration.ofSeconds(5)));
         assertThat(preflight.get().appendMicros()).isPositive();
         Runnable restore = silence(scene, OBJECTS);
-        assertThatThrownBy(preflight::get).hasMessageContaining("a trial append, seal and read timed out");
+        assertThatThrownBy(preflight::get).hasMessageContaining("a trial append and read timed out");
         restore.run();
         scene.switchTo(OBJECTS);
         scene.call(0).await();

@@ -3,5 +3,5 @@ package dev.shardlog.node.faults;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
 
-/** Stops a node's disk for good, and loses or tears what was not synced. The sender then kills the process. */
+/** Loses or tears what a node has not synced, and stops the node. Its end is the only answer. */
 public record PowerLoss() implements Request<Done> {}
