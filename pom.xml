@@ -81,6 +81,11 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
+      </dependency>
+      <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>
         <version>0.9</version>

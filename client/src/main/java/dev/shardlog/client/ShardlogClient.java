@@ -4,6 +4,8 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
+import dev.shardlog.host.Tls;
+import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -34,19 +36,28 @@ public final class ShardlogClient implements AutoCloseable {
     private final Router router;
     private final Queue<Producer> producers = new ConcurrentLinkedQueue<>();
 
-    private ShardlogClient(HttpApi http, Routes routes, String token) {
+    private ShardlogClient(HttpApi http, Routes routes, Credentials credentials) {
         this.http = http;
         this.loop = new EventLoop("shardlog-client", this::stopped);
-        Network network = new SocketNetwork(loop, Credentials.client(token));
+        Network network = new SocketNetwork(loop, credentials);
         this.router = new Router(loop, network, routes);
         loop.execute(() -> RouteWatcher.start(loop, network, router));
     }
 
-    /** Blocks until one of the nodes has answered, or throws a {@link Failure} that says why none did. */
+    /** For plain {@code http} URLs, or for certificates that the JDK trusts. */
     public static ShardlogClient connect(List<URI> urls, String token) {
-        HttpApi http = new HttpApi(urls, token);
+        return connect(urls, token, Trust.SYSTEM);
+    }
+
+    /** Blocks until one of the nodes has answered, or throws a {@link Failure} that says why none did. */
+    public static ShardlogClient connect(List<URI> urls, String token, Trust trust) {
+        HttpApi http = new HttpApi(urls, token, trust);
+        Tls tls = "https".equals(urls.getFirst().getScheme()) ? Tls.client(trust) : Tls.OFF;
         try {
-            return new ShardlogClient(http, HttpApi.await(http.routes()), token);
+            return new ShardlogClient(
+                    http,
+                    HttpApi.await(http.routes()),
+                    Credentials.client(token).over(tls));
         } catch (Failure unreachable) {
             http.close();
             throw unreachable;

@@ -2,6 +2,7 @@ package dev.shardlog.client.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.host.Tls;
 import dev.shardlog.runtime.Failure;
 import java.net.ConnectException;
 import java.net.URI;
@@ -95,7 +96,11 @@ final class Endpoint {
         return switch (cause) {
             case ConnectException _, HttpConnectTimeoutException _ -> Failure.retryable("cannot connect to " + base);
             case TimeoutException _ -> Failure.unknown(base + " does not answer");
-            default -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage());
+            default ->
+                Tls.distrust(cause)
+                        .map(why -> new Failure(why.kind(), base + ": " + why.getMessage()))
+                        .orElseGet(
+                                () -> Failure.unknown("the connection to " + base + " broke: " + cause.getMessage()));
         };
     }
 

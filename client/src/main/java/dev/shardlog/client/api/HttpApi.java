@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -44,13 +45,22 @@ public final class HttpApi implements AutoCloseable {
 
     /** Takes the base URLs of any of the writers and indexers. */
     public HttpApi(List<URI> urls, String token) {
+        this(urls, token, Trust.SYSTEM);
+    }
+
+    /** With {@code https} URLs, it talks only to nodes that {@code trust} vouches for. */
+    public HttpApi(List<URI> urls, String token, Trust trust) {
         if (urls.isEmpty()) {
             throw Failure.invalid("no URL of a writer or an indexer was given");
         }
         if (!token.matches("\\p{Graph}+")) {
             throw Failure.invalid("the token is empty, or has spaces or characters outside ASCII");
         }
+        if (urls.stream().map(URI::getScheme).distinct().count() > 1) {
+            throw Failure.invalid("the URLs must be all http or all https");
+        }
         this.http = HttpClient.newBuilder()
+                .sslContext(trust.context())
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(Duration.ofSeconds(2))

@@ -3,6 +3,7 @@ package dev.shardlog.bucket;
 import dev.shardlog.runtime.Failure;
 import java.net.URI;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,18 +11,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endpoints equivalent base URLs, such as one for each process of the bundled store
  * @param keys null to find credentials the usual AWS ways
+ * @param trust who vouches for an {@code https} endpoint; null for the authorities that the JDK trusts
  */
 public record BucketConfig(
         List<URI> endpoints,
         String region,
         String name,
-        @Nullable Keys keys) {
+        @Nullable Keys keys,
+        @Nullable TrustManagerFactory trust) {
     /** An access key and its secret. */
     public record Keys(String accessKey, String secretKey) {
         @Override
         public String toString() {
             return "access key " + accessKey;
         }
+    }
+
+    public BucketConfig(List<URI> endpoints, String region, String name, @Nullable Keys keys) {
+        this(endpoints, region, name, keys, null);
     }
 
     public BucketConfig {

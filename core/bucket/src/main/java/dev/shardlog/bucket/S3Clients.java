@@ -7,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -38,7 +39,9 @@ final class S3Clients implements AutoCloseable {
     private final List<S3AsyncClient> clients;
 
     S3Clients(BucketConfig config, int maxConnections, Duration timeout) {
+        TrustManagerFactory trust = config.trust();
         http = NettyNioAsyncHttpClient.builder()
+                .tlsTrustManagersProvider(trust == null ? null : trust::getTrustManagers)
                 .eventLoopGroupBuilder(SdkEventLoopGroup.builder()
                         .numberOfThreads(2)
                         .threadFactory(new DefaultThreadFactory("s3-io", true)))

@@ -85,6 +85,9 @@ final class Caller extends Connection {
 
     private void admit(Response response) {
         try {
+            if (response.node() && Tls.isAnonymous(channel())) {
+                throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
+            }
             send(Frames.encode(Frames.HANDSHAKE, 0, handshake.admit(challenge, response)));
         } catch (Failure denied) {
             send(Frames.failure(0, denied));

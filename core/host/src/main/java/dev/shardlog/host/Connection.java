@@ -120,8 +120,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (error instanceof IOException) {
-            close(Failure.unknown(Sockets.describe(error)));
+        if (error instanceof IOException || Tls.isRefusal(error)) {
+            close(Tls.distrust(error).orElseGet(() -> Failure.unknown(Sockets.describe(error))));
         } else {
             loop.fail(error);
         }

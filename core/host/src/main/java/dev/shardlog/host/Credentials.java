@@ -10,14 +10,16 @@ public final class Credentials {
     private final String clusterId;
     private final String secret;
     private final String token;
+    private final Tls tls;
 
-    private Credentials(String clusterId, String secret, String token) {
+    private Credentials(String clusterId, String secret, String token, Tls tls) {
         if (token.isEmpty()) {
             throw Failure.invalid("the token is empty");
         }
         this.clusterId = clusterId;
         this.secret = secret;
         this.token = token;
+        this.tls = tls;
     }
 
     /** A node proves the nodes' secret. It serves every request to that secret, and clients' requests to the token. */
@@ -25,12 +27,21 @@ public final class Credentials {
         if (secret.isEmpty() || secret.equals(token)) {
             throw Failure.invalid("the nodes' secret must be set, and differ from the clients' token");
         }
-        return new Credentials(clusterId, secret, token);
+        return new Credentials(clusterId, secret, token, Tls.OFF);
     }
 
     /** A client proves the token, to whichever cluster knows it. */
     public static Credentials client(String token) {
-        return new Credentials("", "", token);
+        return new Credentials("", "", token, Tls.OFF);
+    }
+
+    /** The same, proved over TLS. A node's secret then counts only together with a trusted certificate. */
+    public Credentials over(Tls transport) {
+        return new Credentials(clusterId, secret, token, transport);
+    }
+
+    public Tls tls() {
+        return tls;
     }
 
     /** Compares in constant time. */

@@ -101,7 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         if (error instanceof Error) {
             loop.fail(error);
-        } else if (!(error instanceof IOException)) {
+        } else if (!(error instanceof IOException) && !Tls.isRefusal(error)) {
             LOG.error("an HTTP connection failed", error);
         }
         context.close();

@@ -66,11 +66,16 @@ public final class HttpServer implements AutoCloseable {
 
     private final Channel listener;
 
+    /** Serves plain HTTP. */
+    public HttpServer(EventLoop loop, Address address, Limits limits, Handler handler) {
+        this(loop, address, Tls.OFF, limits, handler);
+    }
+
     /**
      * Starts to listen; port 0 takes any free one. It blocks, so it is not for the loop's thread. Throws a
      * {@link Failure} that names the port if that is taken.
      */
-    public HttpServer(EventLoop loop, Address address, Limits limits, Handler handler) {
+    public HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Handler handler) {
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
@@ -79,6 +84,7 @@ public final class HttpServer implements AutoCloseable {
         this.listener = Sockets.listen(
                 loop,
                 address,
+                tls::acceptHttp,
                 () -> List.of(
                         new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
                         new HttpRequestDecoder(decoding),

@@ -39,7 +39,7 @@ final class Peer {
     private static final long SWEEP_GAP_NS = Duration.ofMillis(5).toNanos();
 
     /** What all of one network's peers use. */
-    record Dialer(EventLoop loop, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog) {}
+    record Dialer(EventLoop loop, Tls tls, Handshake handshake, boolean asNode, Worker resolver, Backlog backlog) {}
 
     private record Call<R>(Type answerType, long deadlineNs, Consumer<R> earlyParts, CompletableFuture<R> result) {}
 
@@ -168,11 +168,12 @@ final class Peer {
 
         @SuppressWarnings("FutureReturnValueIgnored") // The listener handles the outcome.
         private void connect(InetSocketAddress resolved) {
-            Sockets.connect(loop, resolved, this).addListener(attempt -> {
-                if (!attempt.isSuccess()) {
-                    close(Failure.unknown(Sockets.describe(attempt.cause())));
-                }
-            });
+            Sockets.connect(loop, resolved, () -> dialer.tls().dial(address), this)
+                    .addListener(attempt -> {
+                        if (!attempt.isSuccess()) {
+                            close(Failure.unknown(Sockets.describe(attempt.cause())));
+                        }
+                    });
         }
 
         void pump() {

@@ -28,7 +28,12 @@ public final class SocketNetwork implements Network {
     public SocketNetwork(EventLoop loop, Credentials credentials) {
         this.loop = loop;
         this.dialer = new Peer.Dialer(
-                loop, new Handshake(credentials), credentials.isNode(), loop.worker("resolver"), new Backlog());
+                loop,
+                credentials.tls(),
+                new Handshake(credentials),
+                credentials.isNode(),
+                loop.worker("resolver"),
+                new Backlog());
     }
 
     /**
@@ -40,6 +45,7 @@ public final class SocketNetwork implements Network {
         int port = Sockets.port(Sockets.listen(
                 loop,
                 address,
+                dialer.tls()::acceptBinary,
                 () -> List.of(new Caller(
                         loop, dialer.handshake(), services, dialer.backlog().share()))));
         return new Address(address.host(), port);

@@ -44,12 +44,16 @@ final class Sockets {
     }
 
     /** Blocks until the port is bound, so it must not be called on the loop. */
-    static Channel listen(EventLoop loop, Address address, Supplier<List<ChannelHandler>> handlers) {
+    static Channel listen(
+            EventLoop loop,
+            Address address,
+            Supplier<List<ChannelHandler>> tls,
+            Supplier<List<ChannelHandler>> handlers) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(pipeline(handlers))
+                .childHandler(pipeline(tls, handlers))
                 .bind(new InetSocketAddress(address.host(), address.port()))
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -59,12 +63,13 @@ final class Sockets {
         return bound.channel();
     }
 
-    static ChannelFuture connect(EventLoop loop, InetSocketAddress to, ChannelHandler handler) {
+    static ChannelFuture connect(
+            EventLoop loop, InetSocketAddress to, Supplier<List<ChannelHandler>> tls, ChannelHandler handler) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(pipeline(() -> List.of(handler)));
+                .handler(pipeline(tls, () -> List.of(handler)));
         if (EPOLL) {
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MS);
         }
@@ -84,8 +89,9 @@ final class Sockets {
         return error.getMessage() == null ? error.getClass().getSimpleName() : error.getMessage();
     }
 
-    /** Every connection's pipeline is built here. A transport layer such as TLS belongs in front of the handlers. */
-    private static ChannelInitializer<Channel> pipeline(Supplier<List<ChannelHandler>> handlers) {
+    /** Every connection's pipeline is built here. */
+    private static ChannelInitializer<Channel> pipeline(
+            Supplier<List<ChannelHandler>> tls, Supplier<List<ChannelHandler>> handlers) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -97,6 +103,7 @@ final class Sockets {
                 config.setRecvByteBufAllocator(
                         new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(4));
                 config.setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 2 << 20));
+                tls.get().forEach(channel.pipeline()::addLast);
                 handlers.get().forEach(channel.pipeline()::addLast);
             }
         };

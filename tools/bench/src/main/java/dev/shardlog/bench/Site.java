@@ -7,6 +7,7 @@ import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Faults;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.runtime.Failure;
@@ -28,20 +29,22 @@ public final class Site implements AutoCloseable {
 
     private final List<URI> urls;
     private final String token;
+    private final Trust trust;
     private final @Nullable Nodes nodes;
     private final HttpApi api;
     private final AtExit cleanUp;
 
-    private Site(List<URI> urls, String token, @Nullable Nodes nodes, Runnable cleanUp) {
+    private Site(List<URI> urls, String token, Trust trust, @Nullable Nodes nodes, Runnable cleanUp) {
         this.urls = urls;
         this.token = token;
+        this.trust = trust;
         this.nodes = nodes;
-        this.api = new HttpApi(urls, token);
+        this.api = new HttpApi(urls, token, trust);
         this.cleanUp = new AtExit(cleanUp);
     }
 
-    public static Site running(List<URI> urls, String token) {
-        return new Site(urls, token, null, () -> {});
+    public static Site running(List<URI> urls, String token, Trust trust) {
+        return new Site(urls, token, trust, null, () -> {});
     }
 
     /**
@@ -78,10 +81,15 @@ public final class Site implements AutoCloseable {
             removeFolder.run();
             throw failed;
         }
-        Site site = new Site(nodes.manifest().urls(), nodes.manifest().token(), nodes, () -> {
-            nodes.close();
-            removeFolder.run();
-        });
+        Site site = new Site(
+                nodes.manifest().urls(),
+                nodes.manifest().token(),
+                nodes.manifest().trust(),
+                nodes,
+                () -> {
+                    nodes.close();
+                    removeFolder.run();
+                });
         try {
             nodes.up();
             return site;
@@ -104,7 +112,7 @@ public final class Site implements AutoCloseable {
     }
 
     public ShardlogClient connect() {
-        return ShardlogClient.connect(urls, token);
+        return ShardlogClient.connect(urls, token, trust);
     }
 
     /** The processes, if this run started them. No others are ever signalled. */

@@ -60,7 +60,7 @@ final class BenchCommand extends Action {
         Path dir = spec.commandLine().getParseResult().hasMatchedOption("--dir") ? access.dir : null;
         Report report;
         try (Site site = access.isRemote()
-                ? Site.running(access.urls(), access.token())
+                ? Site.running(access.urls(), access.token(), access.trust())
                 : Site.start(scenario, dir, port, randomFaults)) {
             Run.Options options = new Run.Options(randomFaults, !noCleanupWait);
             report = Run.execute(scenario, new MadeUpCatalog(scenario.seed()), site, options, out::println);

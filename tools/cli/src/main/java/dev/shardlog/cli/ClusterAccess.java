@@ -1,6 +1,7 @@
 package dev.shardlog.cli;
 
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.host.Trust;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.node.local.Manifest;
 import dev.shardlog.runtime.Failure;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Option;
 /** The options that say which cluster to talk to. The token is never an argument, since other users can see those. */
 final class ClusterAccess extends ClusterFolder {
     private static final String TOKEN_VARIABLE = "SHARDLOG_TOKEN";
+    private static final String CA_VARIABLE = "SHARDLOG_CA";
 
     @Option(
             names = "--url",
@@ -29,6 +31,13 @@ final class ClusterAccess extends ClusterFolder {
             paramLabel = "FILE",
             description = "Holds the token for --url (default: the variable " + TOKEN_VARIABLE + ").")
     private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:" + CA_VARIABLE + "}",
+            description = "The cluster's ca.pem, for an https --url (default: the variable " + CA_VARIABLE + ").")
+    private @Nullable Path ca;
 
     /** Whether the cluster was named by its URLs. */
     boolean isRemote() {
@@ -58,7 +67,14 @@ final class ClusterAccess extends ClusterFolder {
         return token;
     }
 
+    Trust trust() throws IOException {
+        if (!isRemote()) {
+            return Manifest.read(dir).trust();
+        }
+        return ca == null ? Trust.SYSTEM : Trust.of(ca);
+    }
+
     HttpApi connect() throws IOException {
-        return new HttpApi(urls(), token());
+        return new HttpApi(urls(), token(), trust());
     }
 }

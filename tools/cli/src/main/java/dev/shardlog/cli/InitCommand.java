@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.Description;
 import dev.shardlog.node.config.NodeConfig;
@@ -34,5 +35,10 @@ final class InitCommand extends Action {
         }
         table.print(out);
         out.printf("%nClients need the token in %s.%n", token);
+        if (blueprint.nodes().getFirst().tls() != null) {
+            out.printf(
+                    "They also need %s, as --ca. Keep %s safe and off the hosts: it signs new nodes' certificates.%n",
+                    dir.resolve(Authority.CERTIFICATE), dir.resolve(Authority.KEY));
+        }
     }
 }

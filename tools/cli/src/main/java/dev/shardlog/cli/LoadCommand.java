@@ -92,7 +92,7 @@ final class LoadCommand extends Action {
     }
 
     private Loader.Progress load(DocumentFile documents, PrintWriter out) throws IOException {
-        try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token())) {
+        try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust())) {
             long beganNs = System.nanoTime();
             Loader loader =
                     new Loader(client.newProducer(ProducerOptions.DEFAULT)::append, index, documents, new Report(out));

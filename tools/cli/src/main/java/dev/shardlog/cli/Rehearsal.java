@@ -44,7 +44,7 @@ public final class Rehearsal {
         Path dir = Path.of(words[0]);
         ClusterOptions options =
                 ClusterOptions.DEFAULT.with(Map.of("shards", 2, "writers", 1, "indexers", 1, "retention", "1s"));
-        Blueprint blueprint = Blueprint.onLoopback(options, freePorts()::get);
+        Blueprint blueprint = Blueprint.onLoopback(options, null, freePorts()::get);
         blueprint.create(dir);
         List<Node> nodes = new ArrayList<>();
         for (NodeConfig node : blueprint.nodes()) {

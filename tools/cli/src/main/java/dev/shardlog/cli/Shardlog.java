@@ -29,6 +29,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             BenchCommand.class,
             InitCommand.class,
+            CertsCommand.class,
             RunCommand.class,
             DeclareLostCommand.class,
             TestCommand.class

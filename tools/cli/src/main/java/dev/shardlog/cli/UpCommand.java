@@ -2,12 +2,14 @@ package dev.shardlog.cli;
 
 import dev.shardlog.client.api.Health;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.node.local.LocalCluster.Lifetime;
 import dev.shardlog.node.local.Manifest;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +31,12 @@ final class UpCommand extends Action {
 
     @Option(names = "--node", paramLabel = "NAME", description = "Start only this node, on whatever its folder holds.")
     private @Nullable String node;
+
+    @Option(
+            names = "--bucket",
+            paramLabel = "FILE",
+            description = "Names an S3 bucket to use in place of the bundled store.")
+    private @Nullable Path bucket;
 
     /** Adds an option for each part of {@link ClusterOptions}, which has the defaults and checks the values. */
     static final class Settings implements IModelTransformer {
@@ -52,7 +60,8 @@ final class UpCommand extends Action {
                 new Setting("backend", "BACKEND", "Where the log starts: brokers or objects"),
                 new Setting("retention", "PERIOD", "How long the log is kept at least, such as 5s"),
                 new Setting("object_latency", "PROFILE", "What the object store imposes: local or s3"),
-                new Setting("allow_faults", "BOOLEAN", "Let 'bench' inject faults"));
+                new Setting("allow_faults", "BOOLEAN", "Let 'bench' inject faults"),
+                new Setting("tls", "BOOLEAN", "Use TLS on every port, as on real machines"));
 
         @Override
         public CommandSpec transform(CommandSpec up) {
@@ -80,10 +89,14 @@ final class UpCommand extends Action {
     @Override
     void run(PrintWriter out) throws IOException, InterruptedException {
         Map<String, String> given = Settings.given(spec);
+        OutsideBucket outside = bucket == null ? null : OutsideBucket.read(bucket);
+        if (outside != null) {
+            given.putIfAbsent("object_stores", "0");
+        }
         ClusterOptions wanted = ClusterOptions.DEFAULT.with(given);
         LocalCluster cluster = node != null || LocalCluster.exists(folder.dir)
                 ? LocalCluster.open(folder.dir, Lifetime.UNTIL_DOWN)
-                : LocalCluster.create(folder.dir, wanted, Lifetime.UNTIL_DOWN);
+                : LocalCluster.create(folder.dir, wanted, outside, Lifetime.UNTIL_DOWN);
         Manifest manifest = cluster.manifest();
         Map<String, String> stored = manifest.options().byKey();
         given.forEach((key, value) -> {

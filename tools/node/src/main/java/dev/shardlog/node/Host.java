@@ -100,12 +100,7 @@ public final class Host {
     public Bucket bucket() {
         if (bucket == null) {
             NodeConfig config = node.config();
-            S3Bucket s3 = new S3Bucket(
-                    loop,
-                    config.bucket().with(node.secrets().bucket()),
-                    config.cluster(),
-                    S3Bucket.TIMEOUT,
-                    decorator.route(loop));
+            S3Bucket s3 = new S3Bucket(loop, node.bucket(), config.cluster(), S3Bucket.TIMEOUT, decorator.route(loop));
             if (config.role() == Role.OBJECT_LOG) {
                 s3.keepWarm(WARM_CONNECTIONS);
             }

@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.node.config.NodeConfig;
@@ -18,6 +19,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final Secrets secrets;
     private final Credentials credentials;
+    private final BucketConfig bucket;
     private final Decorator decorator;
     private final DataFolder data;
     private final Consumer<Throwable> onFatal;
@@ -27,8 +29,8 @@ public final class Node implements AutoCloseable {
         this.config = config;
         this.onFatal = onFatal;
         this.secrets = Secrets.read(file.resolveSibling(config.secrets()));
-        this.credentials = Credentials.node(config.cluster(), secrets.secret(), secrets.token());
-
+        this.credentials = config.credentials(secrets, file);
+        this.bucket = config.bucket().with(secrets.bucket(), file);
         this.data = DataFolder.claim(file.resolveSibling(config.data()), config);
         this.decorator = config.allowFaults() ? new FaultInjector(data.state()) : Decorator.NONE;
     }
@@ -58,6 +60,10 @@ public final class Node implements AutoCloseable {
 
     public Credentials credentials() {
         return credentials;
+    }
+
+    public BucketConfig bucket() {
+        return bucket;
     }
 
     public Disk disk() throws IOException {

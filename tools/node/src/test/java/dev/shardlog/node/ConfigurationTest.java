@@ -66,6 +66,7 @@ class ConfigurationTest {
             ^role: .*      | role: boss       | 'role' cannot be 'boss'
             ^http_port: .* | ``               | 'http_port' is needed by the role writer
             metadata-2: .* | metadata-2: here | in 'metadata.metadata-2': 'here' is not HOST:PORT
+            ^host: .*      | host: 192.0.2.1  | 'tls' is needed to listen on 192.0.2.1
             ^zone: .*      | name: twice      | name
             """)
     void anErrorNamesTheFileAndTheKey(String line, String replacement, String error) throws IOException {
@@ -125,5 +126,6 @@ class ConfigurationTest {
                         .filter(node -> node.role() == Role.BROKER)
                         .map(node -> node.zone() + " " + node.address()))
                 .containsExactly("east a.example:7004", "b.example b.example:7001", "c.example c.example:7003");
+        assertThat(nodes.getFirst().apiUrl()).isEqualTo("https://a.example:7000");
     }
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * DIR/NODE/node.yaml      the configuration
  * DIR/NODE/secrets.yaml   for its owner only
+ * DIR/NODE/tls/           with TLS, its key and certificate, signed by DIR/ca.pem and DIR/ca.key
  * DIR/NODE/data/          all of the node's state
  * </pre>
  */
@@ -56,37 +57,38 @@ public final class Blueprint {
     private final List<NodeConfig> nodes;
 
     /** The bucket is an outside one, or null for the bundled store. */
-    public Blueprint(ClusterOptions options, List<Site> sites, @Nullable BucketPlace outside) {
+    public Blueprint(ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside) {
         this(options, sites, outside, nth -> options.port() + nth);
     }
 
-    private Blueprint(ClusterOptions options, List<Site> sites, @Nullable BucketPlace outside, IntUnaryOperator ports) {
+    private Blueprint(
+            ClusterOptions options, List<Site> sites, @Nullable OutsideBucket outside, IntUnaryOperator ports) {
         check(
                 (outside == null) == (options.objectStores() > 0),
                 "object_stores",
-                outside == null ? "must be at least 1 unless 'init' is given a bucket" : "must be 0 beside a 'bucket'");
+                outside == null ? "must be at least 1 unless a bucket is given" : "must be 0 beside a 'bucket'");
         this.options = options;
-        this.secrets = Secrets.generate(outside == null);
+        this.secrets = Secrets.generate(outside);
         this.seats = seat(sites, ports);
-        BucketPlace bucket = outside == null ? bundledBucket(seats) : outside;
-        bucket.with(secrets.bucket());
+        BucketPlace bucket = outside == null ? bundledBucket(seats) : outside.place();
         this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
     }
 
     /** Puts every node on this machine's loopback interface, in three imagined zones. */
     public static Blueprint onLoopback(ClusterOptions options) {
-        return onLoopback(options, nth -> options.port() + nth);
+        return onLoopback(options, null, nth -> options.port() + nth);
     }
 
     /** {@code ports} gives the port for each number from 0, of which a node takes at most two. */
-    public static Blueprint onLoopback(ClusterOptions options, IntUnaryOperator ports) {
+    public static Blueprint onLoopback(
+            ClusterOptions options, @Nullable OutsideBucket outside, IntUnaryOperator ports) {
         List<Site> sites = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int node = 0; node < options.count(role); node++) {
                 sites.add(new Site(role, "127.0.0.1", "zone-" + (node % LOCAL_ZONES + 1)));
             }
         }
-        return new Blueprint(options, sites, null, ports);
+        return new Blueprint(options, sites, outside, ports);
     }
 
     public List<NodeConfig> nodes() {
@@ -119,10 +121,14 @@ public final class Blueprint {
                         expected),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 options.backend());
+        Authority authority = options.tls() ? Authority.create(dir) : null;
         for (NodeConfig node : nodes) {
             Path home = dir.resolve(node.name());
             try (DataFolder data = DataFolder.claim(home.resolve(DATA_FOLDER), node)) {
                 Roles.create(node, data, first);
+            }
+            if (authority != null) {
+                authority.issue(List.of(node.host()), Authority.NODE_LIFE, home.resolve(TlsFiles.FOLDER));
             }
             PrivateFiles.replace(home.resolve(SECRETS_FILE), YamlFiles.commented(secrets));
             PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
@@ -156,14 +162,15 @@ public final class Blueprint {
         return seats;
     }
 
-    private static BucketPlace bundledBucket(List<Seat> seats) {
+    private BucketPlace bundledBucket(List<Seat> seats) {
         return new BucketPlace(
                 seats.stream()
                         .filter(seat -> seat.site().role() == Role.OBJECT_STORE)
-                        .map(seat -> NodeConfig.url(seat.site().host(), requireNonNull(seat.httpPort())))
+                        .map(seat -> NodeConfig.url(options.tls(), seat.site().host(), requireNonNull(seat.httpPort())))
                         .toList(),
                 "us-east-1",
-                "shardlog");
+                "shardlog",
+                options.tls() ? TlsFiles.ISSUED.ca() : null);
     }
 
     private NodeConfig configure(Seat seat, BucketPlace bucket) {
@@ -180,6 +187,7 @@ public final class Blueprint {
                 seat.httpPort(),
                 DATA_FOLDER,
                 SECRETS_FILE,
+                options.tls() ? TlsFiles.ISSUED : null,
                 addresses(Role.METADATA),
                 NodeConfig.servesBackend(role) ? (role == Role.BROKER ? BROKERS : OBJECTS) : null,
                 bucket,

@@ -36,7 +36,8 @@ public record ClusterOptions(
         String backend,
         String retention,
         String objectLatency,
-        boolean allowFaults) {
+        boolean allowFaults,
+        boolean tls) {
     public static final String BROKERS = "brokers";
     public static final String OBJECTS = "objects";
 
@@ -45,7 +46,7 @@ public record ClusterOptions(
     private static final Pattern PERIOD = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
 
     public static final ClusterOptions DEFAULT =
-            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false);
+            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucket an outside bucket, in place of the bundled store
  */
 public record Description(
-        @Nullable Map<String, String> options, NodeConfig.@Nullable BucketPlace bucket, List<Machine> hosts) {
+        @Nullable Map<String, String> options, @Nullable OutsideBucket bucket, List<Machine> hosts) {
     private static final Map<Role, String> COUNT_KEYS = new TreeMap<>(Map.of(
             Role.METADATA, "metadata",
             Role.COORDINATOR, "coordinators",
@@ -44,6 +44,7 @@ public record Description(
             machine.roles().forEach(role -> sites.add(new Site(role, machine.host(), zone)));
         }
         Map<String, Object> changes = new HashMap<>(requireNonNullElse(options, Map.of()));
+        changes.putIfAbsent("tls", true);
         COUNT_KEYS.forEach((role, key) -> {
             check(!changes.containsKey(key), "options." + key, "is counted from 'hosts', and cannot be set");
             changes.put(key, sites.stream().filter(site -> site.role() == role).count());

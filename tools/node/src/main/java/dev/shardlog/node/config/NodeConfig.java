@@ -8,7 +8,12 @@ import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.host.Credentials;
+import dev.shardlog.host.Tls;
+import dev.shardlog.host.Trust;
 import dev.shardlog.runtime.Address;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +51,11 @@ public record NodeConfig(
         @JsonPropertyDescription("The file of secrets, which only its owner may be able to read.")
         String secrets,
 
+        @JsonPropertyDescription(
+                "The PEM files for TLS on every port. Without them, the node listens only on loopback.")
+        @Nullable
+        TlsFiles tls,
+
         @JsonPropertyDescription("Every metadata member, by name.")
         NavigableMap<String, Address> metadata,
 
@@ -65,10 +75,27 @@ public record NodeConfig(
         boolean allowFaults) {
     public static final String FILE_NAME = "node.yaml";
 
-    /** A bucket, without its keys. */
-    public record BucketPlace(List<URI> endpoints, String region, String name) {
-        public BucketConfig with(BucketConfig.@Nullable Keys keys) {
-            return new BucketConfig(endpoints, region, name, keys);
+    /**
+     * A bucket, without its keys.
+     *
+     * @param ca the file of the authority that vouches for its endpoints; null for those that the JDK trusts
+     */
+    public record BucketPlace(
+            List<URI> endpoints,
+            String region,
+            String name,
+            @Nullable String ca) {
+        public BucketPlace {
+            var _ = new BucketConfig(endpoints, region, name, null);
+        }
+
+        public BucketConfig with(BucketConfig.@Nullable Keys keys, Path configFile) {
+            return new BucketConfig(
+                    endpoints,
+                    region,
+                    name,
+                    keys,
+                    ca == null ? null : Trust.of(configFile.resolveSibling(ca)).managers());
         }
     }
 
@@ -76,6 +103,8 @@ public record NodeConfig(
         check(cluster.matches("[a-z0-9-]{1,64}"), "cluster", "must be up to 64 small letters, digits and dashes");
         check(name.matches("[a-z0-9-]{1,64}"), "name", "must be up to 64 small letters, digits and dashes");
         check(!host.isBlank(), "host", "is empty");
+        String listensOn = requireNonNullElse(bind, host);
+        check(tls != null || isLoopback(listensOn), "tls", "is needed to listen on " + listensOn + ", beyond loopback");
         check(isPort(port), "port", "must be from 1 to 65535");
         check(!metadata.isEmpty(), "metadata", "lists no member");
         check(role != Role.METADATA || metadata.containsKey(name), "metadata", "must list this member, " + name);
@@ -94,6 +123,11 @@ public record NodeConfig(
         return YamlFiles.read(file, NodeConfig.class);
     }
 
+    /** What this node proves and asks for. {@code file} is where the configuration was read. */
+    public Credentials credentials(Secrets known, Path file) throws IOException {
+        return Credentials.node(cluster, known.secret(), known.token()).over(tls == null ? Tls.OFF : tls.load(file));
+    }
+
     /** Where others reach the binary protocol. */
     public Address address() {
         return new Address(host, port);
@@ -109,7 +143,9 @@ public record NodeConfig(
 
     /** The base URL of a writer or an indexer; otherwise empty. */
     public String apiUrl() {
-        return servesApi(role) ? url(host, requireNonNull(httpPort)).toString() : "";
+        return servesApi(role)
+                ? url(tls != null, host, requireNonNull(httpPort)).toString()
+                : "";
     }
 
     public static boolean servesApi(Role role) {
@@ -128,7 +164,16 @@ public record NodeConfig(
         return port >= 1 && port <= 65535;
     }
 
-    static URI url(String host, int port) {
-        return URI.create("http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
+    /** Asks no name server, whose answer could change. */
+    private static boolean isLoopback(String host) {
+        try {
+            return host.equals("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+        } catch (IllegalArgumentException aName) {
+            return false;
+        }
+    }
+
+    static URI url(boolean tls, String host, int port) {
+        return URI.create((tls ? "https://" : "http://") + (host.contains(":") ? "[" + host + "]" : host) + ":" + port);
     }
 }

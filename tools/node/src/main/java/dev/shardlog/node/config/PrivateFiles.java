@@ -2,6 +2,7 @@ package dev.shardlog.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,10 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Writes files that only their owner can read. */
 public final class PrivateFiles {
     private PrivateFiles() {}
+
+    /** Refuses a file that others can read or change. */
+    static void require(Path file) throws IOException {
+        if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+            throw Failure.invalid("other users have access to " + file + "; run chmod 600 on it");
+        }
+    }
 
     /** A reader sees all of the old text or all of the new. */
     public static void replace(Path file, String text) throws IOException {

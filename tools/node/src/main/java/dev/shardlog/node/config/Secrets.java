@@ -4,11 +4,8 @@ import static dev.shardlog.node.config.YamlFiles.check;
 
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import dev.shardlog.bucket.BucketConfig;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -35,17 +32,15 @@ public record Secrets(
     /** Refuses a file that others can read or change. */
     public static Secrets read(Path file) throws IOException {
         Secrets secrets = YamlFiles.read(file, Secrets.class);
-        if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
-            throw Failure.invalid("other users have access to " + file + "; run chmod 600 on it");
-        }
+        PrivateFiles.require(file);
         return secrets;
     }
 
-    static Secrets generate(boolean withBucketKeys) {
+    static Secrets generate(@Nullable OutsideBucket outside) {
         return new Secrets(
                 random(RANDOM_BYTES),
                 random(RANDOM_BYTES),
-                withBucketKeys ? new BucketConfig.Keys("shardlog", random(RANDOM_BYTES)) : null);
+                outside == null ? new BucketConfig.Keys("shardlog", random(RANDOM_BYTES)) : outside.keys());
     }
 
     static String random(int bytes) {

@@ -6,9 +6,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Credentials;
+import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.Manifest.Entry;
 import dev.shardlog.runtime.Failure;
@@ -58,7 +60,13 @@ public final class LocalCluster {
 
     /** Writes a new cluster's folder, unless one of its ports is in use. It starts nothing. */
     public static LocalCluster create(Path dir, ClusterOptions options, Lifetime lifetime) throws IOException {
-        Blueprint blueprint = Blueprint.onLoopback(options);
+        return create(dir, options, null, lifetime);
+    }
+
+    /** The bucket is an outside one, or null for the bundled store. */
+    public static LocalCluster create(
+            Path dir, ClusterOptions options, @Nullable OutsideBucket bucket, Lifetime lifetime) throws IOException {
+        Blueprint blueprint = Blueprint.onLoopback(options, bucket, nth -> options.port() + nth);
         blueprint.nodes().forEach(NodeProcesses::requireFreePorts);
         LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), lifetime);
         try (FileChannel _ = cluster.lock()) {
@@ -66,7 +74,9 @@ public final class LocalCluster {
             List<Entry> nodes = blueprint.nodes().stream()
                     .map(node -> cluster.entry(node, null))
                     .toList();
-            new Manifest(Manifest.VERSION, blueprint.token(), options, nodes).write(dir);
+            String ca =
+                    options.tls() ? cluster.dir.resolve(Authority.CERTIFICATE).toString() : null;
+            new Manifest(Manifest.VERSION, blueprint.token(), ca, options, nodes).write(dir);
         }
         return cluster;
     }
@@ -99,8 +109,7 @@ public final class LocalCluster {
     public Credentials credentials() throws IOException {
         Path file = Blueprint.configFile(dir, manifest().nodes().getFirst().name());
         NodeConfig config = NodeConfig.read(file);
-        Secrets secrets = Secrets.read(file.resolveSibling(config.secrets()));
-        return Credentials.node(config.cluster(), secrets.secret(), secrets.token());
+        return config.credentials(Secrets.read(file.resolveSibling(config.secrets())), file);
     }
 
     public Health up() throws IOException, InterruptedException {
@@ -117,7 +126,7 @@ public final class LocalCluster {
         for (Entry node : manifest.nodes()) {
             awaitListening(node, deadlineNs);
         }
-        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
+        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token(), manifest.trust())) {
             long lastRedNs = System.nanoTime();
             long tellAtNs = lastRedNs + TELL_GAP.toNanos();
             while (true) {

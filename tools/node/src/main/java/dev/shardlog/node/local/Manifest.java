@@ -3,6 +3,7 @@ package dev.shardlog.node.local;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.PrivateFiles;
 import dev.shardlog.runtime.Address;
@@ -16,8 +17,13 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** A local cluster's {@code cluster.json}. */
-public record Manifest(int version, String token, ClusterOptions options, List<Entry> nodes) {
+/**
+ * A local cluster's {@code cluster.json}.
+ *
+ * @param ca the file of its certificate authority, if it uses TLS
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Manifest(int version, String token, @Nullable String ca, ClusterOptions options, List<Entry> nodes) {
     static final int VERSION = 1;
 
     /**
@@ -52,7 +58,8 @@ public record Manifest(int version, String token, ClusterOptions options, List<E
             }
             return manifest;
         } catch (JacksonException malformed) {
-            throw Failure.invalid(file(dir) + " is damaged: " + malformed.getOriginalMessage());
+            // The parser's own message quotes what it read, which may be the token.
+            throw Failure.invalid(file(dir) + " is damaged");
         }
     }
 
@@ -76,10 +83,15 @@ public record Manifest(int version, String token, ClusterOptions options, List<E
         return nodes.stream().map(Entry::http).filter(Objects::nonNull).toList();
     }
 
+    public Trust trust() {
+        return ca == null ? Trust.SYSTEM : Trust.of(Path.of(ca));
+    }
+
     Manifest with(Entry changed) {
         return new Manifest(
                 version,
                 token,
+                ca,
                 options,
                 nodes.stream()
                         .map(node -> node.name().equals(changed.name()) ? changed : node)

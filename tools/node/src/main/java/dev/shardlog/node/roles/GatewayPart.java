@@ -18,6 +18,11 @@ final class GatewayPart {
                 new Backends(host),
                 node.config().name(),
                 node.secrets().token()));
-        return new HttpServer(host.eventLoop(), node.config().httpListenAddress(), Gateway.LIMITS, gateway);
+        return new HttpServer(
+                host.eventLoop(),
+                node.config().httpListenAddress(),
+                node.credentials().tls(),
+                Gateway.LIMITS,
+                gateway);
     }
 }

@@ -35,8 +35,12 @@ final class ObjectStoreRole {
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")));
         ObjectStore store = host.build(
                 () -> new ObjectStore(host.loop(), host.network(), node.disk(), settings, StoreTuning.DEFAULT));
-        HttpServer server =
-                new HttpServer(host.eventLoop(), config.httpListenAddress(), ObjectStore.HTTP_LIMITS, store.handler());
+        HttpServer server = new HttpServer(
+                host.eventLoop(),
+                config.httpListenAddress(),
+                node.credentials().tls(),
+                ObjectStore.HTTP_LIMITS,
+                store.handler());
         host.joinReporting(store::condition);
         return server;
     }

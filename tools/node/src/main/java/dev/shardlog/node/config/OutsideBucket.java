@@ -1,0 +1,35 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.check;
+
+import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.node.config.NodeConfig.BucketPlace;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bucket that takes the bundled store's place, as {@code up} and {@code init} are told of it.
+ *
+ * @param ca the authority of its certificate, as a full path on every node; null if the JDK trusts it
+ * @param keys null to find credentials the usual AWS ways
+ */
+public record OutsideBucket(
+        List<URI> endpoints,
+        String region,
+        String name,
+        @Nullable String ca,
+        BucketConfig.@Nullable Keys keys) {
+    public OutsideBucket {
+        check(ca == null || Path.of(ca).isAbsolute(), "ca", "must be a full path");
+    }
+
+    public static OutsideBucket read(Path file) {
+        return YamlFiles.read(file, OutsideBucket.class);
+    }
+
+    BucketPlace place() {
+        return new BucketPlace(endpoints, region, name, ca);
+    }
+}
