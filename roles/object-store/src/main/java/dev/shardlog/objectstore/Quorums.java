@@ -13,15 +13,18 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Request;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out clients' requests, on any node and with no leader. Each key is a register in the manner of Attiya,
@@ -38,12 +41,18 @@ final class Quorums {
     /** Live entries in key order. It is truncated only if it has some. */
     record Listing(List<Entry> entries, boolean truncated) {}
 
+    private record Put(byte[] contents, CompletableFuture<Entry> stored) {
+        boolean wrote(Entry entry) {
+            return stored.state() == Future.State.SUCCESS && stored.resultNow().equals(entry);
+        }
+    }
+
     private static final int ATTEMPTS = 3;
 
     private final Loop loop;
     private final Peers peers;
     private final Predicate<String> isHere;
-    private final Map<String, CompletableFuture<Entry>> putting = new HashMap<>();
+    private final Map<String, Put> putting = new HashMap<>();
     private final long[] tokens;
     private long lastVersion;
 
@@ -60,18 +69,29 @@ final class Quorums {
      * writing them, and spares three disks.
      */
     CompletableFuture<Entry> put(String key, byte[] contents, int checksum) {
-        CompletableFuture<Entry> earlier = putting.get(key);
+        Put earlier = putting.get(key);
         if (earlier == null && !isHere.test(key)) {
             CompletableFuture<Entry> first = write(key, contents, checksum);
-            putting.put(key, first);
+            putting.put(key, new Put(contents, first));
             return first.whenComplete((entry, error) -> putting.remove(key));
         }
-        return (earlier == null ? Done.now() : earlier.handle((entry, error) -> Done.DONE))
+        return (earlier == null ? Done.now() : earlier.stored().handle((entry, error) -> Done.DONE))
                 .thenCompose(ended -> find(key))
-                .thenCompose(
-                        found -> found.filter(held -> held.size() == contents.length && held.checksum() == checksum)
-                                .map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> write(key, contents, checksum)));
+                .thenCompose(found -> found.filter(
+                                held -> held.size() == contents.length && held.checksum() == checksum)
+                        .map(held -> hasContents(held, contents, earlier)
+                                .thenCompose(same -> same ? completedFuture(held) : write(key, contents, checksum)))
+                        .orElseGet(() -> write(key, contents, checksum)));
+    }
+
+    /** Equal checksums prove nothing, so it compares the bytes: those of the earlier PUT if they are at hand. */
+    private CompletableFuture<Boolean> hasContents(Entry held, byte[] contents, @Nullable Put earlier) {
+        if (earlier != null && earlier.wrote(held)) {
+            return completedFuture(Arrays.equals(earlier.contents(), contents));
+        }
+        return peers.fetch(held, 0, held.size())
+                .handle((fetched, error) ->
+                        error == null && fetched.newer() == null && Arrays.equals(fetched.bytes(), contents));
     }
 
     private CompletableFuture<Entry> write(String key, byte[] contents, int checksum) {

@@ -5,11 +5,14 @@ import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.objectstore.Messages.StoreWrite;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -179,6 +182,27 @@ class ReplicationTest {
         assertThat(store.nodes[1].shelf().get("a")).isEqualTo(first.join());
         world.await(store.put(1, "a", 10));
         assertThat(get(0, "a")).contains(10);
+    }
+
+    @Test
+    void otherContentsWithTheSameSizeAndChecksumAreStillWritten() {
+        Quorums quorums = store.nodes[0].quorums();
+        int checksum = Bytes.crc32c(endingInItsChecksum(1), 0, 8);
+        world.await(quorums.put("settled", endingInItsChecksum(1), checksum));
+        store.settle();
+        CompletableFuture<Entry> inFlight = quorums.put("racing", endingInItsChecksum(1), checksum);
+        for (String key : List.of("racing", "settled")) {
+            world.await(quorums.put(key, endingInItsChecksum(2), checksum));
+            assertThat(world.await(quorums.get(key, size -> new Quorums.Range(0, size))))
+                    .hasValueSatisfying(part -> assertThat(part.bytes()).isEqualTo(endingInItsChecksum(2)));
+        }
+        assertThat(inFlight).isCompleted();
+    }
+
+    /** All files that end in their own CRC have the same CRC, so such collisions are not rare. */
+    private static byte[] endingInItsChecksum(int value) {
+        ByteBuffer file = ByteBuffer.allocate(8).order(ByteOrder.LITTLE_ENDIAN).putInt(value);
+        return file.putInt(Bytes.crc32c(file.array(), 0, 4)).array();
     }
 
     @Test
