@@ -1,0 +1,8 @@
+# Bugs found by the independent check
+
+| What it was | What found it | Test |
+|---|---|---|
+| **Resends over HTTP were logged twice on any machine that had been up for an hour.** The lane made for a numbered request had never been used, so it looked idle since the monotonic clock's origin, and took a new producer id. Simulated clocks began at zero, and every earlier real run was on a machine up for less than an hour | The recorder's first run, within seconds and before any fault | `DuplicateTrapsTest.aNumberedResendKeepsItsProducerOnAMachineThatHasBeenUpForDays`. Each simulated node's clock now has a random origin, so `SimulationTest` catches it too |
+| The bundled store acknowledged and dropped a PUT whose size and CRC32C equalled those of the key's present object. All files that end in their own CRC collide like that. The log never gives a key new contents, so only other S3 clients could meet it | Review | `ReplicationTest.otherContentsWithTheSameSizeAndChecksumAreStillWritten` |
+| The manual said that an empty page means that the tail is reached. A writer that wakes from a pause answers so until it hears that it was replaced. The manual was mended: confirming each empty page would stop reads at the tail whenever the metadata store is down | The judge, on a paused writer | None, since the product is unchanged |
+| The test for two sealers dropped the write before any broker had it, so both found the same tail | Review | `RivalOwnersTest` asserts that the tails differ, in each direction |
