@@ -2,6 +2,8 @@ package dev.shardlog.search;
 
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
@@ -71,6 +73,24 @@ final class Json {
 
     static boolean flag(JsonNode parent, String name, boolean otherwise) {
         return parent.has(name) ? Values.truth(name, scalar(name, parent.get(name))) : otherwise;
+    }
+
+    /** One of an enum's constants, spelled in any case. */
+    static <E extends Enum<E>> E choice(JsonNode parent, String name, E otherwise) {
+        if (!parent.has(name)) {
+            return otherwise;
+        }
+        String text = scalar(name, parent.get(name));
+        List<E> choices = List.of(otherwise.getDeclaringClass().getEnumConstants());
+        return choices.stream()
+                .filter(choice -> choice.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> Failure.invalid("[" + name + "] [" + text + "] is not supported; use one of "
+                        + choices.stream().map(Json::label).toList()));
+    }
+
+    static String label(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT);
     }
 
     static int count(JsonNode parent, String name, int otherwise) {

@@ -63,7 +63,7 @@ final class MappingJson {
                 .orElseThrow(() -> Failure.invalid("type [" + label + "] of field [" + path + "] is not supported"));
         switch (type) {
             case OBJECT -> Json.allow(path, json, "type", "properties");
-            case TEXT -> Json.allow(path, json, "type", "index", "fields");
+            case TEXT -> Json.allow(path, json, "type", "index", "fields", "analyzer");
             case KEYWORD -> Json.allow(path, json, "type", "index", "fields", "doc_values", "ignore_above");
             default -> Json.allow(path, json, "type", "index", "fields", "doc_values");
         }
@@ -84,11 +84,13 @@ final class MappingJson {
                 throw Failure.invalid("field [" + path + "] has more than " + MAX_MULTI_FIELDS + " multi-fields");
             }
         }
+        Analysis analysis = Analysis.parse(json, Analysis.STANDARD);
         return new Field(
                 type,
                 Json.flag(json, "index", true),
                 Json.flag(json, "doc_values", Field.of(type).docValues()),
                 Json.count(json, "ignore_above", Field.NO_LIMIT),
+                analysis == Analysis.STANDARD ? null : analysis,
                 others);
     }
 
@@ -115,6 +117,9 @@ final class MappingJson {
         }
         if (field.ignoreAbove() != Field.NO_LIMIT) {
             json.put("ignore_above", field.ignoreAbove());
+        }
+        if (field.analysis() != Analysis.STANDARD) {
+            json.put("analyzer", Json.label(field.analysis()));
         }
         field.fields()
                 .forEach((name, other) -> json.withObjectProperty("fields").set(name, render(other)));

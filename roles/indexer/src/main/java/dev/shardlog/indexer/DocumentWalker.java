@@ -21,7 +21,7 @@ import tools.jackson.core.JsonToken;
 final class DocumentWalker {
     /** Takes the values to index. */
     interface Sink {
-        default void text(String path, String text) {}
+        default void text(String path, Field field, String text) {}
 
         default void keyword(String path, Field field, String term) {}
 
@@ -121,7 +121,7 @@ final class DocumentWalker {
             case OBJECT -> throw Failure.invalid("[" + path + "] needs an object");
             case TEXT -> {
                 if (field.indexed()) {
-                    sink.text(path, parser.getString());
+                    sink.text(path, field, parser.getString());
                 }
             }
             case KEYWORD -> {

@@ -13,15 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.document.StringField;
-import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
@@ -54,22 +50,6 @@ final class Schema {
         return index + '/' + name;
     }
 
-    /** OpenSearch's standard analyser. */
-    static Analyzer newAnalyzer() {
-        return new Analyzer() {
-            @Override
-            protected TokenStreamComponents createComponents(String field) {
-                StandardTokenizer words = new StandardTokenizer();
-                return new TokenStreamComponents(words, new LowerCaseFilter(words));
-            }
-
-            @Override
-            public int getPositionIncrementGap(String field) {
-                return 100;
-            }
-        };
-    }
-
     static List<IndexableField> fieldsOf(int shard, Mapping mapping, Document document) {
         String index = mapping.index();
         List<IndexableField> fields = new ArrayList<>();
@@ -79,8 +59,8 @@ final class Schema {
         fields.add(new BinaryDocValuesField(STORED, new BytesRef(encode(document))));
         Map<String, Field> missing = DocumentWalker.walk(mapping, document.source(), new DocumentWalker.Sink() {
             @Override
-            public void text(String path, String text) {
-                fields.add(new TextField(scoped(index, path), text, org.apache.lucene.document.Field.Store.NO));
+            public void text(String path, Field field, String text) {
+                fields.add(Analyzers.field(scoped(index, path), field.analysis(), text));
             }
 
             @Override

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
+import dev.shardlog.search.Analysis;
 import dev.shardlog.search.Document;
 import dev.shardlog.search.Messages;
 import dev.shardlog.search.Query;
@@ -44,7 +45,7 @@ final class Searches {
 
     private final List<Worker> lanes;
     private final int[] queued;
-    private final Analyzer analyzer = Schema.newAnalyzer();
+    private final Analyzer analyzer = Analyzers.of(Analysis.STANDARD);
 
     Searches(Loop loop, int laneCount) {
         this.lanes = IntStream.range(0, laneCount)

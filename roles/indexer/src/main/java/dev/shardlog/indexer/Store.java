@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.search.Analysis;
 import dev.shardlog.search.Partition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ final class Store {
         policy.setNoCFSRatio(0);
         this.writer = new IndexWriter(
                 folder,
-                new IndexWriterConfig(Schema.newAnalyzer())
+                new IndexWriterConfig(Analyzers.of(Analysis.STANDARD))
                         .setIndexDeletionPolicy(pins)
                         .setMergePolicy(policy)
                         .setMergeScheduler(merges)
