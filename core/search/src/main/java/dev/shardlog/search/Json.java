@@ -45,7 +45,7 @@ final class Json {
     }
 
     static Reply reply(int status, JsonNode body) {
-        return new Reply(status, MAPPER.writeValueAsBytes(body));
+        return new Reply(status, write(body));
     }
 
     static Set<Map.Entry<String, JsonNode>> members(String what, JsonNode json) {
@@ -69,6 +69,40 @@ final class Json {
             throw Failure.invalid("[" + what + "] must be a string, a number or a boolean");
         }
         return json.asString();
+    }
+
+    /** The elements of an array, or a lone value as the only one, or none if it is absent. */
+    static List<JsonNode> elements(JsonNode json) {
+        return json.isMissingNode()
+                ? List.of()
+                : json.isArray() ? json.valueStream().toList() : List.of(json);
+    }
+
+    static List<String> scalars(String what, JsonNode json) {
+        return elements(json).stream().map(element -> scalar(what, element)).toList();
+    }
+
+    static Map.Entry<String, JsonNode> onlyMember(String what, JsonNode json) {
+        Set<Map.Entry<String, JsonNode>> members = members(what, json);
+        if (members.size() != 1) {
+            throw Failure.invalid("[" + what + "] needs exactly one member, not " + json.propertyNames());
+        }
+        return members.iterator().next();
+    }
+
+    /** The options of a clause, which may be given as just the value of the one called {@code name}. */
+    static JsonNode longForm(JsonNode json, String name) {
+        return json.isObject() ? json : object().set(name, json);
+    }
+
+    static double number(JsonNode parent, String name, double otherwise) {
+        return parent.hasNonNull(name)
+                ? Values.real(Values.number(name, FieldType.DOUBLE, scalar(name, parent.get(name))))
+                : otherwise;
+    }
+
+    static byte[] write(JsonNode json) {
+        return MAPPER.writeValueAsBytes(json);
     }
 
     static boolean flag(JsonNode parent, String name, boolean otherwise) {

@@ -91,9 +91,19 @@ public final class Values {
         if (!Double.isFinite(value)) {
             throw misfit(path, type.label(), text);
         }
+        return ordered(value);
+    }
+
+    /** The indexed form of a {@code double} or a {@code float}. */
+    public static long ordered(double value) {
         // Negative doubles sort backward by their bits. Adding zero turns -0.0 into 0.0.
         long bits = Double.doubleToLongBits(value + 0.0);
         return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+
+    /** The reverse of {@link #ordered(double)}. */
+    public static double real(long ordered) {
+        return Double.longBitsToDouble(ordered < 0 ? ordered ^ Long.MAX_VALUE : ordered);
     }
 
     private static long millis(String path, String text, boolean roundUp) {
