@@ -7,7 +7,7 @@ import java.time.Duration;
  * Sizes and periods of an object-log service. None of them carries safety.
  *
  * @param putsPerSecond the puts that all live services together may start
- * @param minFlushGap the least time that a service takes for each put, however much of the budget is left
+ * @param minFlushGap the least time that a service takes for each put of a small object
  * @param brownout the average time of a put above which objects are no longer put twice
  * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
  * @param carryRatio the bytes that may be carried again for each new byte
@@ -66,6 +66,15 @@ public record ObjectTuning(
     }
 
     long flushGapNs(int liveServices) {
-        return Math.max(minFlushGap.toNanos(), 1_000_000_000L * liveServices / putsPerSecond);
+        return Math.max(minFlushGap.toNanos(), budgetGapNs(liveServices));
+    }
+
+    long budgetGapNs(int liveServices) {
+        return 1_000_000_000L * liveServices / putsPerSecond;
+    }
+
+    /** An object of this size leaves as soon as the budget allows: waiting longer would also make its upload longer. */
+    int hurryBytes() {
+        return objectBytes / 8;
     }
 }

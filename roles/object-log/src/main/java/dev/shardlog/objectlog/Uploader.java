@@ -54,7 +54,9 @@ final class Uploader {
     private int uploads;
     private long nextSequence;
     private long nextFlushNs;
-    private boolean flushArmed;
+    private long budgetAllowsNs;
+    private Loop.@Nullable Timer flushTimer;
+    private long flushAtNs;
     private boolean recheckArmed;
     private int failuresInARow;
     private boolean awaitsStore;
@@ -70,6 +72,7 @@ final class Uploader {
         this.fences = fences;
         this.listener = listener;
         this.nextFlushNs = loop.nowNs();
+        this.budgetAllowsNs = nextFlushNs;
         this.hedging = new Hedging(tuning);
     }
 
@@ -107,25 +110,37 @@ final class Uploader {
     }
 
     private void armFlush() {
-        if (!flushArmed && !unconfirmed.isEmpty()) {
-            flushArmed = true;
-            loop.schedule(Duration.ofNanos(Math.max(0, nextFlushNs - loop.nowNs())), this::flush);
+        boolean hurried = filling != null && filling.bytes() >= tuning.hurryBytes() && hasRoom();
+        long dueNs = hurried ? budgetAllowsNs : nextFlushNs;
+        if (unconfirmed.isEmpty() || (flushTimer != null && flushAtNs - dueNs <= 0)) {
+            return;
         }
+        if (flushTimer != null) {
+            flushTimer.cancel();
+        }
+        flushAtNs = dueNs;
+        flushTimer = loop.schedule(Duration.ofNanos(Math.max(0, dueNs - loop.nowNs())), this::flush);
+    }
+
+    private boolean hasRoom() {
+        return uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes();
     }
 
     private void flush() {
-        flushArmed = false;
+        flushTimer = null;
         unconfirmed.stream().filter(batch -> !batch.isWanted()).toList().forEach(this::forget);
         if (unconfirmed.isEmpty()) {
             return;
         }
-        boolean hasRoom = uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes();
-        List<Batch> cargo = hasRoom ? chooseCargo() : List.of();
+        List<Batch> cargo = hasRoom() ? chooseCargo() : List.of();
         int puts = cargo.isEmpty() ? 1 : upload(cargo);
         long gapNs = tuning.flushGapNs(context.liveServices());
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
         // A look that finds nothing to send must not make the next lone write wait.
-        nextFlushNs = cargo.isEmpty() ? nextFlushNs : loop.nowNs() + Math.max(gapNs * puts, backoffNs);
+        if (!cargo.isEmpty()) {
+            nextFlushNs = loop.nowNs() + Math.max(gapNs * puts, backoffNs);
+            budgetAllowsNs = loop.nowNs() + Math.max(tuning.budgetGapNs(context.liveServices()) * puts, backoffNs);
+        }
         if (!recheckArmed) {
             recheckArmed = true;
             loop.schedule(Duration.ofNanos(gapNs), () -> {
