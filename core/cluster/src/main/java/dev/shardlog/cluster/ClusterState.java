@@ -1,11 +1,16 @@
 package dev.shardlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param version counts the commands applied; 0 before the cluster is created
  * @param order the latest switch order
  * @param fences the runs of object-log services that may confirm nothing more
+ * @param plans that of the latest order, after those of earlier ones that were unfinished when it came
+ * @param history the latest deeds of operators, oldest first
  */
 public record ClusterState(
         long version,
@@ -24,7 +31,9 @@ public record ClusterState(
         Order order,
         NavigableMap<String, Subscription> consumers,
         NavigableSet<Long> fences,
-        NavigableMap<String, Stored> values) {
+        NavigableMap<String, Stored> values,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Plan> plans,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Deed> history) {
     /**
      * Identifies a switch order.
      *
@@ -42,7 +51,9 @@ public record ClusterState(
             new Order(0, 0),
             Collections.emptyNavigableMap(),
             Collections.emptyNavigableSet(),
-            Collections.emptyNavigableMap());
+            Collections.emptyNavigableMap(),
+            List.of(),
+            List.of());
 
     /** Returns the next version, or throws a {@link Failure} if the command is refused. It is deterministic. */
     public ClusterState apply(Command command) {
@@ -76,6 +87,17 @@ public record ClusterState(
 
     public @Nullable Member ownerOf(int shard) {
         return members.get(shard(shard).owner());
+    }
+
+    public Optional<Plan> plan(long orderVersion) {
+        return plans.stream().filter(plan -> plan.order() == orderVersion).findFirst();
+    }
+
+    /** The shards that plans keep from their desired backends for now. */
+    public Set<Integer> held() {
+        Set<Integer> held = new TreeSet<>();
+        plans.forEach(plan -> held.addAll(plan.held(this)));
+        return held;
     }
 
     /** The values whose keys start with {@code prefix}. */

@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.log.Chain;
@@ -11,9 +12,12 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to the {@link ClusterState}. A command may be applied twice, or long after its sender gave up, so each one
@@ -74,6 +78,7 @@ public sealed interface Command {
             Member member = draft.before.members().get(name);
             if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
                 draft.members().put(name, member.with(incarnation, liveness));
+                draft.note(0, "declared " + name + " " + liveness.name().toLowerCase(Locale.ROOT));
                 if (member.role() == Role.WRITER) {
                     Ownership.adoptOrphans(draft);
                 }
@@ -100,7 +105,16 @@ public sealed interface Command {
     }
 
     /** An operator orders shards onto a backend, unless another order has come since {@code ifVersion}. */
-    record Switch(long id, long ifVersion, String to, List<Integer> shards) implements Command {
+    record Switch(
+            long id,
+            long ifVersion,
+            String to,
+            List<Integer> shards,
+            @Nullable Pacing pacing) implements Command {
+        public Switch(long id, long ifVersion, String to, List<Integer> shards) {
+            this(id, ifVersion, to, shards, null);
+        }
+
         @Override
         public void applyTo(Draft draft) {
             String backend = draft.before.backend(to).name();
@@ -112,7 +126,32 @@ public sealed interface Command {
                         "the order expects version " + ifVersion + ", but the latest is " + draft.order.version());
             }
             draft.order = new ClusterState.Order(ifVersion + 1, id);
-            shards.forEach(number -> draft.changeShard(number, shard -> shard.ordered(backend, ifVersion + 1)));
+            Plans.begin(draft, backend, shards, requireNonNullElse(pacing, Pacing.AT_ONCE));
+        }
+    }
+
+    /** An operator or the coordinator changes the {@link Plan} of an order, which must still be at {@code step}. */
+    record Steer(long order, long step, Turn turn, String reason) implements Command {
+        public enum Turn {
+            PAUSE,
+            RESUME,
+            /** The latest wave has soaked. */
+            ADVANCE,
+            ROLL_BACK
+        }
+
+        @Override
+        public void applyTo(Draft draft) {
+            Plans.steer(draft, this);
+        }
+    }
+
+    /** A command with who gave it and when, for the history. */
+    record Signed(String by, long atMicros, Command command) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.signature = this;
+            command.applyTo(draft);
         }
     }
 
@@ -120,6 +159,9 @@ public sealed interface Command {
     record Exclude(String backend, boolean excluded) implements Command {
         @Override
         public void applyTo(Draft draft) {
+            if (draft.before.backend(backend).excluded() != excluded) {
+                draft.note(0, (excluded ? "forbade" : "allowed") + " falling back to " + backend);
+            }
             draft.backends()
                     .put(
                             backend,
@@ -128,12 +170,15 @@ public sealed interface Command {
         }
     }
 
-    /** The coordinator clears shards to move to their desired backends, as of one order. */
+    /** The coordinator clears shards to move to their desired backends, as of one order, unless a plan holds them. */
     record Clear(long orderVersion, List<Integer> shards) implements Command {
         @Override
         public void applyTo(Draft draft) {
             if (draft.order.version() == orderVersion) {
-                shards.forEach(number -> draft.changeShard(number, Shard::cleared));
+                Set<Integer> held = draft.before.held();
+                shards.stream()
+                        .filter(number -> !held.contains(number))
+                        .forEach(number -> draft.changeShard(number, Shard::cleared));
             }
         }
     }
@@ -193,8 +238,11 @@ public sealed interface Command {
     record Unsubscribe(String name, long generation) implements Command {
         @Override
         public void applyTo(Draft draft) {
-            draft.consumers()
-                    .computeIfPresent(name, (key, consumer) -> consumer.generation() == generation ? null : consumer);
+            Subscription consumer = draft.before.consumers().get(name);
+            if (consumer != null && consumer.generation() == generation) {
+                draft.consumers().remove(name);
+                draft.note(0, "dropped the consumer " + name);
+            }
         }
     }
 

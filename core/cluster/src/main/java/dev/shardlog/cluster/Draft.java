@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The next state while a command builds it. Each part is copied when first changed, and shared otherwise. */
@@ -16,6 +17,9 @@ public final class Draft {
     final ClusterState before;
     Settings settings;
     ClusterState.Order order;
+    List<Plan> plans;
+    Command.@Nullable Signed signature;
+    private List<Deed> history;
     private @Nullable NavigableMap<String, BackendSpec> backends;
     private @Nullable NavigableMap<String, Member> members;
     private @Nullable List<Shard> shards;
@@ -27,6 +31,8 @@ public final class Draft {
         this.before = before;
         this.settings = before.settings();
         this.order = before.order();
+        this.plans = before.plans();
+        this.history = before.history();
     }
 
     long version() {
@@ -71,6 +77,16 @@ public final class Draft {
         changeShard(number, shard -> shard.with(change.apply(shard.chain())));
     }
 
+    /** Adds to the history, if the command is signed. Call it only for a real change, so that a resend adds nothing. */
+    void note(long orderVersion, String what) {
+        if (signature != null) {
+            Deed deed = new Deed(signature.atMicros(), signature.by(), orderVersion, what);
+            history = Stream.concat(history.stream(), Stream.of(deed))
+                    .skip(Math.max(0, history.size() + 1 - Deed.KEPT))
+                    .toList();
+        }
+    }
+
     ClusterState finish() {
         return new ClusterState(
                 version(),
@@ -81,6 +97,8 @@ public final class Draft {
                 order,
                 consumers == null ? before.consumers() : Collections.unmodifiableNavigableMap(consumers),
                 fences == null ? before.fences() : Collections.unmodifiableNavigableSet(fences),
-                values == null ? before.values() : Collections.unmodifiableNavigableMap(values));
+                values == null ? before.values() : Collections.unmodifiableNavigableMap(values),
+                plans,
+                history);
     }
 }

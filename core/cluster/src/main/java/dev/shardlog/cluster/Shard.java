@@ -24,6 +24,25 @@ public record Shard(
                 && open.id().epoch() == chain.epoch();
     }
 
+    /** The backend of the newest durable checkpoint: the one that a takeover would need. */
+    public String backend() {
+        List<Segment> segments = chain.segments();
+        for (Segment segment : segments.reversed()) {
+            if (segment.checkpointed()) {
+                return segment.backend();
+            }
+        }
+        return segments.isEmpty() ? target : segments.getFirst().backend();
+    }
+
+    /** Whether it is where it was ordered. Unlike {@link #settledOn}, this stays true while it rolls or changes owner. */
+    public boolean hasArrived() {
+        Segment open = chain.open();
+        return target.equals(desired)
+                && backend().equals(desired)
+                && (open == null || open.backend().equals(desired));
+    }
+
     Shard ownedBy(String writer) {
         return new Shard(number, writer, desired, order, target, chain.nextEpoch(), replicas);
     }

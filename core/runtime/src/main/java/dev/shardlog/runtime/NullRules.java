@@ -15,12 +15,14 @@ import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * Makes decoding refuse a null or missing component of a record, or a null element of one, unless its type allows
- * that. So decoded records keep the promise that the compiler checks for all others.
+ * that. So decoded records keep the promise that the compiler checks for all others. A component that older data lacks says what
+ * stands in for it with {@link JsonSetter}.
  */
 public final class NullRules extends JacksonAnnotationIntrospector {
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
         if (annotated instanceof AnnotatedParameter parameter
+                && !parameter.hasAnnotation(JsonSetter.class)
                 && parameter.getDeclaringClass().isRecord()) {
             RecordComponent[] components = parameter.getDeclaringClass().getRecordComponents();
             if (parameter.getOwner().getParameterCount() == components.length) {

@@ -1,5 +1,7 @@
 package dev.shardlog.coordinator;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
@@ -15,12 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Clears shards to switch, evens out their owners, and trims what nobody needs. */
+/** Clears shards to switch, paces plans, evens out their owners, and trims what nobody needs. */
 public final class Coordinator {
     private static final Duration TICK = Duration.ofMillis(250);
+    private static final Duration PACE_EVERY = Duration.ofMillis(100);
     private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
 
     /** One kind of work, with at most one command in flight, so that a slow trim never delays a switch. */
@@ -53,6 +58,7 @@ public final class Coordinator {
         Duty balancing = new Duty(balancer::plan);
         Duty trimming = new Duty(state -> trim(state, loop.wallMicros()));
         metadata.onChange(switching::run);
+        pace(new Pacer(loop));
         loop.every(TRIM_EVERY, trimming::run);
         loop.every(TICK, () -> {
             switching.run();
@@ -65,14 +71,29 @@ public final class Coordinator {
         });
     }
 
+    /** Only a guard needs the writers' figures, so they are fetched only while there is one. */
+    private void pace(Pacer pacer) {
+        CompletableFuture<Optional<Map<String, Condition>>> conditions = Pacer.isGuarding(metadata.state())
+                ? metadata.conditions().thenApply(Optional::of).exceptionally(unknown -> Optional.empty())
+                : completedFuture(Optional.empty());
+        Runnable again = () -> loop.schedule(PACE_EVERY, () -> pace(pacer));
+        loop.when(
+                conditions.thenCompose(known -> pacer.plan(metadata.state(), known)
+                        .map(metadata::commit)
+                        .orElseGet(() -> completedFuture(metadata.state()))),
+                state -> again.run(),
+                lost -> again.run());
+    }
+
     private static Optional<Command> clear(ClusterState state) {
-        List<Integer> held = state.shards().stream()
-                .filter(shard -> !shard.target().equals(shard.desired()))
+        Set<Integer> held = state.held();
+        List<Integer> due = state.shards().stream()
+                .filter(shard -> !shard.target().equals(shard.desired()) && !held.contains(shard.number()))
                 .map(Shard::number)
                 .toList();
-        return held.isEmpty()
+        return due.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Command.Clear(state.order().version(), held));
+                : Optional.of(new Command.Clear(state.order().version(), due));
     }
 
     /** The clock only sets how eager this is. The state machine checks the consumers again when it applies the trim. */

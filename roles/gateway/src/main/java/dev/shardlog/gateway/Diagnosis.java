@@ -43,7 +43,7 @@ final class Diagnosis {
         List<NodeView> nodes = nodes();
         Map<String, Integer> backends = new TreeMap<>();
         state.backends().keySet().forEach(backend -> backends.put(backend, 0));
-        state.shards().forEach(shard -> backends.merge(ShardEndpoints.backendOf(shard), 1, Integer::sum));
+        state.shards().forEach(shard -> backends.merge(shard.backend(), 1, Integer::sum));
         return new Status(
                 state.settings().id(),
                 health(unwritable, unsearchable, nodes),
@@ -51,19 +51,11 @@ final class Diagnosis {
                 state.order().version(),
                 state.shards().size(),
                 backends,
-                shardsWhere(Diagnosis::isMoving),
+                shardsWhere(shard -> !shard.hasArrived()),
                 unwritable,
                 unsearchable,
                 nodes,
                 ConsumerEndpoints.views(state, survey.tails()));
-    }
-
-    /** A shard that only rolls its segment, or changes its owner, is not moving. */
-    private static boolean isMoving(Shard shard) {
-        Segment open = shard.chain().open();
-        return !ShardEndpoints.backendOf(shard).equals(shard.desired())
-                || !shard.target().equals(shard.desired())
-                || (open != null && !open.backend().equals(shard.desired()));
     }
 
     private Health health(List<Integer> unwritable, List<Integer> unsearchable, List<NodeView> nodes) {
@@ -112,8 +104,7 @@ final class Diagnosis {
     }
 
     private static boolean uses(Shard shard, String backend) {
-        return shard.desired().equals(backend)
-                || ShardEndpoints.backendOf(shard).equals(backend);
+        return shard.desired().equals(backend) || shard.backend().equals(backend);
     }
 
     /** A writer needs no metadata to go on, but cannot confirm its tails without it. */

@@ -108,7 +108,13 @@ final class Metrics {
                     up && node.waitingFor().isEmpty() ? 1 : 0,
                     tags);
             gauges.set("node.assigned.shards", "Shards that it owns or holds a replica of", node.shards(), tags);
-            node.figures().forEach((name, value) -> gauges.set("node." + name, "From its last heartbeat", value, tags));
+            node.figures().forEach((name, value) -> {
+                String[] parts = name.split(":", 2);
+                String[] labels = parts.length == 1
+                        ? tags
+                        : new String[] {"node", node.name(), "role", node.role(), "backend", parts[1]};
+                gauges.set("node." + parts[0], "From its last heartbeat", value, labels);
+            });
         }
         try {
             return registry.scrape();

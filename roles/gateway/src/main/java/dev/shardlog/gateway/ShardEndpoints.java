@@ -39,17 +39,6 @@ final class ShardEndpoints {
                         .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, tails)))));
     }
 
-    /** The backend of the newest durable checkpoint: the one that a takeover would need. */
-    static String backendOf(Shard shard) {
-        List<Segment> segments = shard.chain().segments();
-        for (Segment segment : segments.reversed()) {
-            if (segment.checkpointed()) {
-                return segment.backend();
-            }
-        }
-        return segments.isEmpty() ? shard.target() : segments.getFirst().backend();
-    }
-
     /** While an earlier target stands, the writer may yet leave the desired backend. */
     static boolean isSettled(Shard shard) {
         return shard.settledOn(shard.desired()) && shard.target().equals(shard.desired());
@@ -60,7 +49,7 @@ final class ShardEndpoints {
                 .map(shard -> new ShardView(
                         shard.number(),
                         shard.owner().isEmpty() ? null : shard.owner(),
-                        backendOf(shard),
+                        shard.backend(),
                         shard.desired(),
                         shard.target(),
                         isSettled(shard),

@@ -33,6 +33,7 @@ final class Shelf {
     private static final String HORIZON_FILE = "store";
     private static final String SUFFIX = ".object";
     private static final int LANES = 4;
+    private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
 
     /** A file, and how many of its entries still count. Readers count too, so none sees its file go. */
     private static final class Held {
@@ -64,6 +65,7 @@ final class Shelf {
     private long logBytes;
     private long otherBytes;
     private int turn;
+    private long usableBytes;
 
     /** Reads every file's header, so it blocks. */
     Shelf(Loop loop, Disk disk, long reserveBytes) throws IOException {
@@ -82,6 +84,20 @@ final class Shelf {
             }
         }
         disk.syncFolder(); // The last run may have died between a rename and its sync.
+        usableBytes = measure();
+        loop.every(
+                MEASURE_EVERY,
+                () -> loop.when(janitor.run(this::measure), bytes -> usableBytes = bytes, unknown -> {}));
+    }
+
+    /** Large puts are refused a little before the reserve is reached, so that stretch counts as full too. */
+    private long measure() throws IOException {
+        return Math.max(0, disk.freeBytes() - reserveBytes - reserveBytes / 4);
+    }
+
+    /** What puts may still fill, as last measured. */
+    long usableBytes() {
+        return usableBytes;
     }
 
     private List<Worker> lanes(String prefix) {

@@ -63,6 +63,7 @@ final class Intake {
                 boolean hasRoom = hasRoom(shard);
                 heldBytesAtMost += hasRoom ? entry.size() : 0;
                 refusals += hasRoom ? 0 : 1;
+                reply.measure(place, entry, shard.meter);
                 shard.offer(entry, reply, place, hasRoom);
             }
         }
@@ -103,8 +104,9 @@ final class Intake {
     }
 
     private void sendNews() {
+        long nowNs = loop.nowNs();
         while (!withNews.isEmpty()) {
-            withNews.removeFirst().send();
+            withNews.removeFirst().send(nowNs);
         }
     }
 }

@@ -20,6 +20,9 @@ final class OwnedShard {
     /** Whether its takeover has everything but a backend to go on with. */
     boolean homeless;
 
+    /** That of the backend which its new writes go to. */
+    Meter meter;
+
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
@@ -29,7 +32,8 @@ final class OwnedShard {
     private long watchedTail;
     private int stalledTicks;
 
-    OwnedShard(int number, int epoch) {
+    OwnedShard(int number, int epoch, Meter meter) {
+        this.meter = meter;
         this.number = number;
         this.epoch = epoch;
     }

@@ -3,6 +3,7 @@ package dev.shardlog.writer;
 import dev.shardlog.log.Waiter;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,11 @@ final class Reply implements Waiter {
     private final Consumer<Append.Answers> earlyParts;
     private final Consumer<Reply> onNews;
     private final BitSet open = new BitSet();
+    private final Meter[] meters;
+
+    /** Each entry's number of writes, then its size. */
+    private final int[] weights;
+
     private long[] unsent;
     private int unsentCount;
 
@@ -24,7 +30,16 @@ final class Reply implements Waiter {
         this.earlyParts = earlyParts;
         this.onNews = onNews;
         this.unsent = new long[entries * Append.Answers.FIELDS];
+        this.meters = new Meter[entries];
+        this.weights = new int[2 * entries];
         open.set(0, entries);
+    }
+
+    /** Has the entry's answer measured. One that never reaches a shard is not. */
+    void measure(int place, Entry entry, Meter meter) {
+        meters[place] = meter;
+        weights[2 * place] = entry.count();
+        weights[2 * place + 1] = entry.size();
     }
 
     CompletableFuture<Append.Answers> last() {
@@ -53,8 +68,15 @@ final class Reply implements Waiter {
         return open.isEmpty();
     }
 
-    void send() {
+    void send(long nowNs) {
         Append.Answers answers = new Append.Answers(Arrays.copyOf(unsent, unsentCount * Append.Answers.FIELDS));
+        int bucket = Meter.bucketOf((nowNs - arrivedNs) / 1000);
+        for (int answer = 0; answer < unsentCount; answer++) {
+            int place = answers.entry(answer);
+            if (meters[place] != null) {
+                meters[place].record(answers.verdict(answer), weights[2 * place], weights[2 * place + 1], bucket);
+            }
+        }
         unsentCount = 0;
         if (isFinished()) {
             unsent = new long[0];

@@ -54,6 +54,7 @@ public final class Writer {
     private final OwnedShards shards = new OwnedShards();
     private final Function<String, Backend> backends;
     private final Fallback fallback;
+    private final Meters meters;
     private final Steering steering;
     private final Linker linker;
     private final Intake intake;
@@ -79,6 +80,7 @@ public final class Writer {
         this.chains = new ChainReader(backends);
         this.backends = backends;
         this.fallback = new Fallback(loop, backend -> probe(backend, Fallback.SILENT_AFTER));
+        this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));
         this.steering = new Steering(loop, metadata, backends, fallback, tuning);
         this.linker = new Linker(loop, metadata, shards);
         this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
@@ -118,7 +120,7 @@ public final class Writer {
                 }
                 owned.observe(shard.chain());
             } else if (joined && shard.owner().equals(presence.name())) {
-                OwnedShard gained = new OwnedShard(shard.number(), shard.chain().epoch());
+                OwnedShard gained = new OwnedShard(shard.number(), shard.chain().epoch(), meters.of(shard.target()));
                 gained.order = shard.order();
                 shards.add(gained);
                 takeOver(gained);
@@ -209,6 +211,7 @@ public final class Writer {
             if (log != null) {
                 log.tidy();
                 steering.steer(log);
+                shard.meter = meters.of(log.segment().backend());
             }
         }
     }
@@ -231,7 +234,7 @@ public final class Writer {
             waitingFor = "backend " + String.join(" and ", fallback.suspects())
                     + " to answer for a while; shards fall back meanwhile";
         }
-        Map<String, Long> figures = new TreeMap<>();
+        Map<String, Long> figures = new TreeMap<>(meters.figures());
         figures.put("shards", (long) shards.all().size());
         figures.put("released_writes", releasedWrites);
         figures.put("unreleased_bytes", intake.heldBytes());

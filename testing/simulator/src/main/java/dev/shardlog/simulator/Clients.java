@@ -8,6 +8,8 @@ import dev.shardlog.client.RouteWatcher;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -166,8 +168,18 @@ public final class Clients {
 
     /** Orders a switch, unless another order gets in first. */
     public CompletableFuture<ClusterState> order(String backend, List<Integer> shards) {
+        return order(backend, shards, Pacing.AT_ONCE);
+    }
+
+    public CompletableFuture<ClusterState> order(String backend, List<Integer> shards, Pacing pacing) {
         return commit(new Command.Switch(
-                world.random().nextLong(), cluster.state().order().version(), backend, shards));
+                world.random().nextLong(), cluster.state().order().version(), backend, shards, pacing));
+    }
+
+    /** Changes a plan, unless something else changes it first. */
+    public CompletableFuture<ClusterState> steer(Plan plan, Command.Steer.Turn turn) {
+        return commit(new Command.Signed(
+                "operator", operator.node().wallMicros(), new Command.Steer(plan.order(), plan.step(), turn, "")));
     }
 
     public CompletableFuture<ClusterState> commit(Command command) {

@@ -2,6 +2,8 @@ package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimBucket;
@@ -48,6 +50,8 @@ public final class Nemesis {
                 this::order,
                 this::order,
                 this::order,
+                this::orderInWaves,
+                this::steerPlan,
                 this::crash,
                 this::crash,
                 this::crashInMidWrite,
@@ -83,6 +87,7 @@ public final class Nemesis {
             pick(faults).run();
         }
         world.runUntil(Duration.ofMinutes(1), "the faults to end", () -> active == 0);
+        keepResuming();
     }
 
     /** What was done, and when. */
@@ -97,6 +102,41 @@ public final class Nemesis {
                 .toList();
         tell("switch " + shards + " to " + backend);
         cluster.node("operator").detach(clients.order(backend, shards));
+    }
+
+    private void orderInWaves() {
+        String backend = random.nextBoolean() ? SimCluster.BROKERS : SimCluster.OBJECTS;
+        boolean guarded = random.nextBoolean();
+        Pacing pacing = new Pacing(
+                random.nextInt(2),
+                random.nextInt(3),
+                random.nextInt(4) == 0,
+                guarded ? Pacing.LEAST_GUARDED_SOAK_MILLIS : random.nextInt(500),
+                guarded ? random.nextInt(400) : 0,
+                guarded ? random.nextDouble(20) : null);
+        tell("switch to " + backend + " with " + pacing);
+        cluster.node("operator").detach(clients.order(backend, clients.allShards(), pacing));
+    }
+
+    private void steerPlan() {
+        if (!cluster.state().plans().isEmpty()) {
+            Plan plan = pick(cluster.state().plans());
+            Command.Steer.Turn turn =
+                    pick(List.of(Command.Steer.Turn.PAUSE, Command.Steer.Turn.RESUME, Command.Steer.Turn.ROLL_BACK));
+            tell(turn + " order " + plan.order());
+            cluster.node("operator").detach(clients.steer(plan, turn));
+        }
+    }
+
+    /** A paused plan waits for an operator, and so would convergence. An order still on its way may pause one later. */
+    private void keepResuming() {
+        cluster.node("operator")
+                .every(
+                        Duration.ofSeconds(1),
+                        () -> cluster.state().plans().stream()
+                                .filter(plan -> plan.phase() == Plan.Phase.PAUSED)
+                                .forEach(plan -> cluster.node("operator")
+                                        .detach(clients.steer(plan, Command.Steer.Turn.RESUME))));
     }
 
     private void crash() {

@@ -13,6 +13,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
@@ -227,7 +228,11 @@ public final class SimCluster {
                 return "not settled: " + shard;
             }
         }
-        return "";
+        return newest.plans().stream()
+                .filter(Plan::isActive)
+                .map(plan -> "not finished: " + plan)
+                .findFirst()
+                .orElse("");
     }
 
     public void awaitGreen() {

@@ -106,6 +106,7 @@ public final class BlockStore {
                 catalog.files().values().stream()
                         .mapToLong(file -> file.sizeBytes)
                         .sum());
+        figures.put("free_bytes", space.usableBytes());
         figures.put("journal_commits", journal.commits());
         figures.put("damaged_files_found", catalog.damageFound());
         return figures;

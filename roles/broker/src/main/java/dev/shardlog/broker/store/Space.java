@@ -34,6 +34,11 @@ final class Space {
         return full;
     }
 
+    /** What new writes may still fill; 0 while they are refused. */
+    long usableBytes() {
+        return full ? 0 : Math.max(1, freeBytes - tuning.reserveBytes());
+    }
+
     /** Takes a measurement. Leaving the full state needs a margin, so that it does not flap. */
     void measured(long bytes) {
         freeBytes = bytes;

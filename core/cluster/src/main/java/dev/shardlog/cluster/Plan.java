@@ -1,0 +1,87 @@
+package dev.shardlog.cluster;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * One order on its way. A shard belongs to it for as long as {@link Shard#order} names it, so a later order simply takes
+ * shards away.
+ *
+ * <pre>
+ * RUNNING ⇄ PAUSED      RUNNING → DONE      any → ROLLED_BACK
+ * </pre>
+ *
+ * @param order the version of the order
+ * @param origins where a rollback sends each of the order's shards
+ * @param waves the shards that had to move, in the groups in which they do
+ * @param released how many waves may move
+ * @param step counts its changes, so that a command made for an earlier one does nothing
+ * @param undoneBy the version of the order that rolled it back; 0 until then
+ * @param reason why it paused or rolled back by itself; otherwise empty
+ */
+public record Plan(
+        long order,
+        String to,
+        Pacing pacing,
+        NavigableMap<Integer, String> origins,
+        List<List<Integer>> waves,
+        int released,
+        Phase phase,
+        long step,
+        long undoneBy,
+        String reason) {
+    public enum Phase {
+        RUNNING,
+        PAUSED,
+        DONE,
+        ROLLED_BACK;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public boolean isActive() {
+        return phase == Phase.RUNNING || phase == Phase.PAUSED;
+    }
+
+    /** Those of its shards that no later order has taken. */
+    public List<Shard> shards(ClusterState state) {
+        long latest = phase == Phase.ROLLED_BACK ? undoneBy : order;
+        return origins.keySet().stream()
+                .map(state::shard)
+                .filter(shard -> shard.order() == latest)
+                .toList();
+    }
+
+    /** The shards that must stay where they are for now. */
+    public Set<Integer> held(ClusterState state) {
+        Set<Integer> held = new TreeSet<>();
+        for (List<Integer> wave : waves.subList(phase == Phase.PAUSED ? 0 : released, waves.size())) {
+            for (int number : wave) {
+                Shard shard = state.shard(number);
+                if (shard.order() == order && !shard.target().equals(to)) {
+                    held.add(number);
+                }
+            }
+        }
+        return held;
+    }
+
+    /** Whether every shard that may move has done so. */
+    public boolean hasCaughtUp(ClusterState state) {
+        Set<Integer> held = held(state);
+        return shards(state).stream().allMatch(shard -> shard.hasArrived() || held.contains(shard.number()));
+    }
+
+    Plan next(int nowReleased, Phase now, String why) {
+        return new Plan(order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why);
+    }
+
+    Plan undone(long byOrder, String why) {
+        return new Plan(order, to, pacing, origins, waves, released, Phase.ROLLED_BACK, step + 1, byOrder, why);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.shardlog.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The state machine's rules for orders and their plans. */
+final class Plans {
+    static final int MAX_UNFINISHED = 8;
+
+    private Plans() {}
+
+    /** Keeps the new order's plan, and the earlier ones that still have something to hold back or to guard. */
+    static void begin(Draft draft, String to, List<Integer> numbers, Pacing pacing) {
+        ClusterState before = draft.before;
+        long order = draft.order.version();
+        NavigableMap<Integer, String> origins = new TreeMap<>();
+        numbers.forEach(number -> origins.put(number, originOf(before.shard(number), to, before)));
+        List<Plan> plans = new ArrayList<>();
+        for (Plan plan : before.plans()) {
+            if (plan.isActive()
+                    && (plan.phase() == Plan.Phase.PAUSED || !plan.pacing().equals(Pacing.AT_ONCE))
+                    && !plan.shards(before).stream().allMatch(shard -> origins.containsKey(shard.number()))) {
+                plans.add(plan);
+            }
+        }
+        if (plans.size() >= MAX_UNFINISHED && !pacing.equals(Pacing.AT_ONCE)) {
+            throw Failure.conflict(plans.size() + " switches are unfinished, which is the limit");
+        }
+        List<List<Integer>> waves = pacing.waves(origins.keySet().stream()
+                .map(before::shard)
+                .filter(shard -> !shard.target().equals(to))
+                .toList());
+        plans.add(new Plan(order, to, pacing, origins, waves, Math.min(1, waves.size()), Plan.Phase.RUNNING, 0, 0, ""));
+        draft.plans = List.copyOf(plans);
+        numbers.forEach(number -> draft.changeShard(number, shard -> shard.ordered(to, order)));
+        draft.note(
+                order,
+                "ordered " + origins.size() + (origins.size() == 1 ? " shard to " : " shards to ") + to
+                        + (waves.size() > 1 ? " in " + waves.size() + " waves" : "")
+                        + (pacing.isGuarded() ? ", guarded" : ""));
+    }
+
+    /** Repeating an order must not make a rollback forget where the shard came from. */
+    private static String originOf(Shard shard, String to, ClusterState state) {
+        return state.plan(shard.order())
+                .filter(earlier -> earlier.to().equals(to))
+                .map(earlier -> earlier.origins().get(shard.number()))
+                .orElse(shard.target());
+    }
+
+    static void steer(Draft draft, Command.Steer command) {
+        Plan plan = draft.before
+                .plan(command.order())
+                .orElseThrow(() -> Failure.conflict("a later order has replaced order " + command.order()));
+        Plan.Phase wanted = switch (command.turn()) {
+            case PAUSE -> Plan.Phase.PAUSED;
+            case RESUME, ADVANCE -> Plan.Phase.RUNNING;
+            case ROLL_BACK -> Plan.Phase.ROLLED_BACK;
+        };
+        if (plan.phase() == wanted && command.turn() != Command.Steer.Turn.ADVANCE) {
+            return;
+        }
+        if (!plan.isActive() && command.turn() != Command.Steer.Turn.ROLL_BACK) {
+            throw Failure.conflict(
+                    "order " + plan.order() + (plan.phase() == Plan.Phase.DONE ? " is done" : " was rolled back"));
+        }
+        if (plan.step() != command.step()) {
+            throw Failure.conflict("order " + plan.order() + " has gone on to step " + plan.step() + " meanwhile");
+        }
+        Plan next = switch (command.turn()) {
+            case PAUSE -> noted(draft, plan.next(plan.released(), wanted, ""), "paused");
+            case RESUME -> resume(draft, plan);
+            case ADVANCE -> advance(draft, plan);
+            case ROLL_BACK -> rollBack(draft, plan, command.reason());
+        };
+        draft.plans = draft.plans.stream()
+                .map(each -> each.order() == plan.order() ? next : each)
+                .toList();
+    }
+
+    /** A plan that paused by itself has soaked already, so its next wave goes at once. */
+    private static Plan resume(Draft draft, Plan plan) {
+        int released = plan.released() + (plan.reason().isEmpty() ? 0 : 1);
+        return noted(draft, plan.next(released, Plan.Phase.RUNNING, ""), "resumed");
+    }
+
+    private static Plan advance(Draft draft, Plan plan) {
+        if (plan.phase() == Plan.Phase.PAUSED) {
+            return plan;
+        }
+        if (plan.released() == plan.waves().size()) {
+            return noted(draft, plan.next(plan.released(), Plan.Phase.DONE, ""), "finished");
+        }
+        if (plan.released() == 1 && plan.pacing().hold()) {
+            return noted(
+                    draft,
+                    plan.next(1, Plan.Phase.PAUSED, "it holds after its first wave"),
+                    "paused after the first wave");
+        }
+        return plan.next(plan.released() + 1, Plan.Phase.RUNNING, "");
+    }
+
+    /** It counts as an order, which a delayed one cannot undo. It clears its shards itself, so it needs no coordinator. */
+    private static Plan rollBack(Draft draft, Plan plan, String reason) {
+        long order = draft.order.version() + 1;
+        draft.order = new ClusterState.Order(order, 0);
+        for (Shard shard : plan.shards(draft.before)) {
+            String origin = requireNonNull(plan.origins().get(shard.number()));
+            draft.changeShard(
+                    shard.number(), same -> same.ordered(origin, order).cleared());
+        }
+        return noted(draft, plan.undone(order, reason), "rolled back" + (reason.isEmpty() ? "" : ": " + reason));
+    }
+
+    private static Plan noted(Draft draft, Plan plan, String what) {
+        draft.note(plan.order(), what);
+        return plan;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.shardlog.coordinator;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Command.Steer;
+import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.Traffic;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Takes plans from wave to wave, and rolls back one whose guard trips. It remembers only for how long it has seen each
+ * plan calm or slow, so a new coordinator merely soaks a wave again. Its commands name the plan's step, so when two
+ * coordinators send one, only the first counts.
+ */
+final class Pacer {
+    /** Longer than two periods of {@link Traffic}, so that one slow second, such as a cut's, trips nothing. */
+    private static final Duration SLOW_FOR = Traffic.PERIOD.multipliedBy(5).dividedBy(2);
+
+    private static final class Watch {
+        long step = -1;
+        long calmSinceNs;
+        long fastUntilNs;
+    }
+
+    private final Loop loop;
+    private final Map<Long, Watch> watches = new TreeMap<>();
+
+    Pacer(Loop loop) {
+        this.loop = loop;
+    }
+
+    static boolean isGuarding(ClusterState state) {
+        return state.plans().stream()
+                .anyMatch(plan -> plan.isActive() && plan.pacing().isGuarded());
+    }
+
+    /** A guarded plan goes on only with {@code conditions} at hand. Without them, it does not count as calm. */
+    Optional<Command> plan(ClusterState state, Optional<Map<String, Condition>> conditions) {
+        watches.keySet().removeIf(order -> state.plan(order).isEmpty());
+        List<Command> commands = new ArrayList<>();
+        for (Plan plan : state.plans()) {
+            if (plan.isActive()) {
+                judge(plan, state, conditions.map(known -> Traffic.of(state, known, plan.to())))
+                        .ifPresent(commands::add);
+            }
+        }
+        return commands.stream().findFirst();
+    }
+
+    private Optional<Command> judge(Plan plan, ClusterState state, Optional<Traffic> traffic) {
+        Pacing pacing = plan.pacing();
+        Watch watch = watches.computeIfAbsent(plan.order(), unseen -> new Watch());
+        boolean slow =
+                pacing.maxP99Millis() > 0 && traffic.orElse(Traffic.NONE).p99Micros() / 1000 > pacing.maxP99Millis();
+        if (!slow || watch.step < 0) {
+            watch.fastUntilNs = loop.nowNs();
+        }
+        Optional<String> breach = traffic.filter(known -> pacing.isGuarded())
+                .flatMap(known -> breach(plan, known, loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)));
+        if (breach.isPresent()) {
+            return Optional.of(
+                    signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, breach.get())));
+        }
+        boolean calm = plan.phase() == Plan.Phase.RUNNING
+                && !slow
+                && (traffic.isPresent() || !pacing.isGuarded())
+                && plan.hasCaughtUp(state);
+        if (!calm || watch.step != plan.step()) {
+            watch.step = plan.step();
+            watch.calmSinceNs = loop.nowNs();
+        }
+        boolean nothingFollows = plan.released() == plan.waves().size() && !pacing.isGuarded();
+        return calm && (nothingFollows || loop.hasElapsed(watch.calmSinceNs, Duration.ofMillis(pacing.soakMillis())))
+                ? Optional.of(signed("coordinator", new Steer(plan.order(), plan.step(), Steer.Turn.ADVANCE, "")))
+                : Optional.empty();
+    }
+
+    private static Optional<String> breach(Plan plan, Traffic traffic, boolean slowForLong) {
+        Double maxPercent = plan.pacing().maxRefusedPercent();
+        long offered = traffic.writes() + traffic.refused();
+        if (maxPercent != null && 100.0 * (double) traffic.refused() > maxPercent * (double) offered) {
+            return Optional.of(
+                    traffic.refused() + " of " + offered + " writes to " + plan.to() + " were refused in a second");
+        }
+        if (traffic.distrusted() > 0) {
+            return Optional.of(plan.to() + " stopped answering " + traffic.distrusted() + " of the writers");
+        }
+        return slowForLong
+                ? Optional.of("the p99 wait on " + plan.to() + " stayed over "
+                        + plan.pacing().maxP99Millis() + " ms, and was " + traffic.p99Micros() / 1000 + " ms")
+                : Optional.empty();
+    }
+
+    private Command signed(String by, Command command) {
+        return new Command.Signed(by, loop.wallMicros(), command);
+    }
+}
