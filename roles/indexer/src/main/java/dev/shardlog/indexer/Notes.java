@@ -36,7 +36,7 @@ final class Notes {
 
     private static final String OUTCOME = "outcome";
     private static final Field SOURCE_ONLY =
-            new Field(FieldType.KEYWORD, false, false, Field.NO_LIMIT, Collections.emptyNavigableMap());
+            new Field(FieldType.KEYWORD, false, false, Field.NO_LIMIT, null, Collections.emptyNavigableMap());
     private static final Mapping MAPPING =
             new Mapping(INDEX, 0, Map.of(UNTIL, Field.of(FieldType.LONG), OUTCOME, SOURCE_ONLY));
     /** OpenSearch's default for {@code gc_deletes}. */
