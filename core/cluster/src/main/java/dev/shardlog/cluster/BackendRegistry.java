@@ -24,13 +24,19 @@ public final class BackendRegistry implements Registry {
     @Override
     @SuppressWarnings("ReferenceEquality") // States share the map until a member changes.
     public List<Server> servers() {
-        Map<String, Member> members = metadata.state().members();
+        ClusterState state = metadata.state();
+        Map<String, Member> members = state.members();
         if (members != listed) {
             listed = members;
             List<Server> latest = members.values().stream()
                     .filter(member -> member.backend().equals(backend))
                     .map(member -> new Server(
-                            member.name(), member.zone(), member.address(), member.incarnation(), member.liveness()))
+                            member.name(),
+                            member.zone(),
+                            member.address(),
+                            member.incarnation(),
+                            // One that is leaving gets no new segments, and can still be read.
+                            state.isLeaving(member.name()) ? Liveness.DOWN : member.liveness()))
                     .toList();
             servers = latest.equals(servers) ? servers : latest;
         }
@@ -50,7 +56,7 @@ public final class BackendRegistry implements Registry {
         return metadata.state().shards().stream()
                 .flatMap(shard -> shard.chain().segments().stream())
                 .filter(segment -> segment.backend().equals(backend))
-                .map(segment -> new Linked(segment.id(), segment.placement(), segment.fate()))
+                .map(segment -> new Linked(segment.storedAs(), segment.placement(), segment.fate()))
                 .toList();
     }
 

@@ -1,13 +1,31 @@
 package dev.shardlog.cluster;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A place where segments can live.
  *
  * @param servedBy {@link Role#BROKER} or {@link Role#OBJECT_LOG}
  * @param excluded whether shards must not fall back to it
+ * @param drain where its history is being moved, if it is
  */
-public record BackendSpec(String name, Role servedBy, boolean excluded) {
+public record BackendSpec(
+        String name,
+        Role servedBy,
+        boolean excluded,
+        @Nullable Drain drain) {
+    /**
+     * An order to move a backend's history.
+     *
+     * @param since the state's version when it was given
+     */
+    public record Drain(String to, long bytesPerSecond, long since) {}
+
     public BackendSpec(String name, Role servedBy) {
-        this(name, servedBy, false);
+        this(name, servedBy, false, null);
+    }
+
+    BackendSpec with(boolean nowExcluded, @Nullable Drain nowDrain) {
+        return new BackendSpec(name, servedBy, nowExcluded, nowDrain);
     }
 }

@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
 import java.util.Collections;
@@ -81,8 +82,38 @@ public record ClusterState(
         return spec;
     }
 
+    /** Whether any shard is ordered to be on a backend. */
+    public boolean isDesired(String backend) {
+        return shards.stream()
+                .anyMatch(shard ->
+                        shard.desired().equals(backend) || shard.target().equals(backend));
+    }
+
+    /** Whether a backend holds a segment, or is ordered to. */
+    public boolean isInUse(String backend) {
+        return isDesired(backend)
+                || shards.stream()
+                        .flatMap(shard -> shard.chain().segments().stream())
+                        .anyMatch(segment -> segment.backend().equals(backend));
+    }
+
+    /** Whether a node has been dismissed, and may still be needed. */
+    public boolean isLeaving(String name) {
+        return members.containsKey(name) && !settings.expected().containsKey(name) && !hasLeft(name);
+    }
+
+    /** Whether a node has been dismissed and let go. It stays listed, so that its name is never used again. */
+    public boolean hasLeft(String name) {
+        Member member = members.get(name);
+        return member != null
+                && member.liveness() == Liveness.LOST
+                && !settings.expected().containsKey(name);
+    }
+
     public List<Member> members(Role role) {
-        return members.values().stream().filter(member -> member.role() == role).toList();
+        return members.values().stream()
+                .filter(member -> member.role() == role && !hasLeft(member.name()))
+                .toList();
     }
 
     public @Nullable Member ownerOf(int shard) {

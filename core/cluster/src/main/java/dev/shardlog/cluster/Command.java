@@ -1,16 +1,15 @@
 package dev.shardlog.cluster;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.log.Chain;
+import dev.shardlog.log.Destination;
 import dev.shardlog.log.Link;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,18 +35,10 @@ public sealed interface Command {
         public void applyTo(Draft draft) {
             draft.settings = settings;
             backends.forEach(spec -> draft.backends().put(spec.name(), spec));
-            List<String> indexers = settings.expected(Role.INDEXER);
-            int copies = Math.min(settings.replicas(), indexers.size());
-            indexers.forEach(name -> draft.consumers().put(name, new Subscription(0, true, new TreeMap<>())));
             for (int number = 0; number < settings.shards(); number++) {
-                List<String> replicas = new ArrayList<>();
-                for (int copy = 0; copy < copies; copy++) {
-                    String indexer = indexers.get((number * copies + copy) % indexers.size());
-                    replicas.add(indexer);
-                    requireNonNull(draft.consumers().get(indexer)).positions().put(number, 0L);
-                }
-                draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, List.copyOf(replicas)));
+                draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, number, List.of()));
             }
+            Replicas.deal(draft);
         }
     }
 
@@ -63,6 +54,7 @@ public sealed interface Command {
             if (current != replaces) {
                 throw Failure.conflict("another run of " + member.name() + " joined first");
             }
+            Roster.admit(draft, member);
             draft.members().put(member.name(), member);
             if (member.role() == Role.WRITER) {
                 Ownership.restart(draft, member.name());
@@ -86,6 +78,83 @@ public sealed interface Command {
         }
     }
 
+    /** An operator removes a node. It gets no new work, and the coordinator lets it go once its old work has moved. */
+    record Dismiss(String name) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            Roster.dismiss(draft, name);
+            if (draft.before.settings().expected().containsKey(name)) {
+                draft.note(0, "removed " + name);
+            }
+            // Views of the members are refreshed when this map is replaced, and must now show the node as leaving.
+            draft.members();
+            Ownership.adoptOrphans(draft);
+        }
+    }
+
+    /** The coordinator changes the replicas of a partition, unless they are no longer {@code from}. */
+    record Replicate(int partition, List<String> from, List<String> to) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            if (draft.before.shard(partition).replicas().equals(from)) {
+                Replicas.place(
+                        draft,
+                        draft.before.shards().stream()
+                                .filter(shard -> shard.partition() == partition)
+                                .map(Shard::number)
+                                .toList(),
+                        to);
+            }
+        }
+    }
+
+    /** An operator orders a backend's history moved to another, and keeps shards from falling back to it. */
+    record StartDrain(String backend, String to, long bytesPerSecond) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            BackendSpec spec = draft.before.backend(backend);
+            if (backend.equals(to) || draft.before.backend(to).drain() != null || bytesPerSecond <= 0) {
+                throw Failure.invalid("a drain needs a positive rate, and another backend that is not draining");
+            }
+            if (draft.before.isDesired(backend)) {
+                throw Failure.conflict("shards are still ordered to be on '" + backend + "'; switch them first");
+            }
+            draft.note(0, "ordered " + backend + " drained to " + to);
+            draft.backends().put(backend, spec.with(true, new BackendSpec.Drain(to, bytesPerSecond, draft.version())));
+        }
+    }
+
+    /** Ends one drain, finished or not. */
+    record EndDrain(String backend, BackendSpec.Drain drain) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            BackendSpec spec = draft.before.backend(backend);
+            if (drain.equals(spec.drain())) {
+                draft.backends().put(backend, spec.with(spec.excluded(), null));
+                draft.shards().replaceAll(shard -> shard.with(shard.chain().nextCopy()));
+            }
+        }
+    }
+
+    /** Grants a copy's id to the one sender that hears success. A resend conflicts, and its sender asks for the next. */
+    record BeginCopy(SegmentId copy) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            if (copy.number() != draft.before.shard(copy.shard()).chain().copies() + 1) {
+                throw Failure.conflict("another copy has begun");
+            }
+            draft.changeChain(copy.shard(), Chain::nextCopy);
+        }
+    }
+
+    /** A durable copy replaces its original, unless a later copy has begun. */
+    record AdoptCopy(SegmentId segment, SegmentId copy, Destination at) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
+        }
+    }
+
     /** The coordinator gives shards to other writers, which take them over. */
     record Assign(List<Move> moves) implements Command {
         /** Applies only while the shard is still in {@code epoch}. */
@@ -95,7 +164,7 @@ public sealed interface Command {
         public void applyTo(Draft draft) {
             for (Move move : moves) {
                 Member writer = draft.before.members().get(move.to());
-                if (writer != null && writer.up()) {
+                if (writer != null && writer.up() && !draft.before.isLeaving(move.to())) {
                     draft.changeShard(
                             move.shard(),
                             shard -> shard.chain().epoch() == move.epoch() ? shard.ownedBy(move.to()) : shard);
@@ -162,11 +231,8 @@ public sealed interface Command {
             if (draft.before.backend(backend).excluded() != excluded) {
                 draft.note(0, (excluded ? "forbade" : "allowed") + " falling back to " + backend);
             }
-            draft.backends()
-                    .put(
-                            backend,
-                            new BackendSpec(
-                                    backend, draft.before.backend(backend).servedBy(), excluded));
+            BackendSpec spec = draft.before.backend(backend);
+            draft.backends().put(backend, spec.with(excluded, spec.drain()));
         }
     }
 

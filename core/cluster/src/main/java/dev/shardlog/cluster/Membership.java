@@ -60,6 +60,13 @@ public final class Membership implements Presence {
     }
 
     private void reconcile() {
+        if (metadata.state().hasLeft(name())) {
+            if (listed) {
+                LOG.warn("{} has been removed from the cluster, and can be stopped", name());
+            }
+            listed = false;
+            return;
+        }
         Member known = metadata.state().members().get(name());
         boolean mine = known != null && known.incarnation() == incarnation();
         if (known != null && mine && known.liveness() != Liveness.LOST) {

@@ -18,7 +18,9 @@ final class Ownership {
     static void adoptOrphans(Draft draft) {
         NavigableMap<String, Integer> counts = new TreeMap<>();
         for (Member member : draft.members().values()) {
-            if (member.role() == Role.WRITER && member.up()) {
+            if (member.role() == Role.WRITER
+                    && member.up()
+                    && draft.settings.expected().containsKey(member.name())) {
                 counts.put(member.name(), 0);
             }
         }

@@ -11,10 +11,18 @@ import java.util.List;
  * @param desired the backend that an operator last ordered
  * @param order the version of that order; 0 if there has been none
  * @param target the backend that the coordinator has cleared the owner to use
- * @param replicas the indexers that hold its documents
+ * @param partition the lowest of the shards that share a Lucene index with it; this never changes
+ * @param replicas the indexers that hold its documents, the newest last
  */
 public record Shard(
-        int number, String owner, String desired, long order, String target, Chain chain, List<String> replicas) {
+        int number,
+        String owner,
+        String desired,
+        long order,
+        String target,
+        Chain chain,
+        int partition,
+        List<String> replicas) {
     /** Whether the shard writes to this backend, and a takeover no longer needs the one before. */
     public boolean settledOn(String backend) {
         Segment open = chain.open();
@@ -44,18 +52,22 @@ public record Shard(
     }
 
     Shard ownedBy(String writer) {
-        return new Shard(number, writer, desired, order, target, chain.nextEpoch(), replicas);
+        return new Shard(number, writer, desired, order, target, chain.nextEpoch(), partition, replicas);
     }
 
     Shard ordered(String backend, long version) {
-        return new Shard(number, owner, backend, version, target, chain, replicas);
+        return new Shard(number, owner, backend, version, target, chain, partition, replicas);
     }
 
     Shard cleared() {
-        return new Shard(number, owner, desired, order, desired, chain, replicas);
+        return new Shard(number, owner, desired, order, desired, chain, partition, replicas);
     }
 
     Shard with(Chain changed) {
-        return new Shard(number, owner, desired, order, target, changed, replicas);
+        return new Shard(number, owner, desired, order, target, changed, partition, replicas);
+    }
+
+    Shard heldBy(int inPartition, List<String> indexers) {
+        return new Shard(number, owner, desired, order, target, chain, inPartition, indexers);
     }
 }

@@ -14,9 +14,17 @@ import org.jspecify.annotations.Nullable;
  * twice or late does nothing.
  *
  * @param epoch rises with each new owner; only segments of this epoch can be linked
+ * @param copies the number of the only copy that may still replace a segment
  */
-public record Chain(int epoch, List<Segment> segments) {
-    public static final Chain EMPTY = new Chain(0, List.of());
+public record Chain(int epoch, int copies, List<Segment> segments) {
+    public static final Chain EMPTY = new Chain(0, 0, List.of());
+
+    /** No owner has this epoch, so copies can number themselves in it. */
+    private static final int COPY_EPOCH = 0;
+
+    public static SegmentId copyId(int shard, int number) {
+        return new SegmentId(shard, COPY_EPOCH, number);
+    }
 
     /** The oldest position kept. */
     public long head() {
@@ -43,15 +51,30 @@ public record Chain(int epoch, List<Segment> segments) {
      * never calls a living segment dead, and nothing has to be registered to find orphans.
      */
     public Fate fate(SegmentId id) {
-        Segment linked = find(id);
-        if (linked != null) {
-            return linked.fate();
+        Segment stored = storedAs(id);
+        if (stored != null) {
+            return stored.fate();
         }
-        return id.epoch() >= epoch && follows(id) ? new Fate.Open() : new Fate.Dead();
+        boolean mayBeLinked = id.epoch() == COPY_EPOCH ? id.number() >= copies : id.epoch() >= epoch && follows(id);
+        return mayBeLinked ? new Fate.Open() : new Fate.Dead();
+    }
+
+    /** Gives up the copy in progress, if there is one, so that the next number can be used. */
+    public Chain nextCopy() {
+        return new Chain(epoch, Math.addExact(copies, 1), segments);
+    }
+
+    /** Lets the copy in progress take the place of an ended segment. */
+    public Chain adopt(SegmentId id, SegmentId copy, Destination at) {
+        Segment segment = find(id);
+        if (copy.number() != copies) {
+            return this;
+        }
+        return (segment == null || segment.end() == null ? this : with(segment.replacedBy(copy, at))).nextCopy();
     }
 
     public Chain nextEpoch() {
-        return new Chain(Math.addExact(epoch, 1), segments);
+        return new Chain(Math.addExact(epoch, 1), copies, segments);
     }
 
     public Chain link(Link link) {
@@ -69,7 +92,7 @@ public record Chain(int epoch, List<Segment> segments) {
             longer.set(longer.size() - 1, last.ended(link.end()));
         }
         longer.add(next);
-        return new Chain(epoch, List.copyOf(longer));
+        return new Chain(epoch, copies, List.copyOf(longer));
     }
 
     /** Records that the open segment's checkpoint is durable. */
@@ -79,7 +102,7 @@ public record Chain(int epoch, List<Segment> segments) {
     }
 
     public Chain relocate(SegmentId id, Placement from, Placement to) {
-        Segment segment = find(id);
+        Segment segment = storedAs(id);
         return segment != null && segment.end() != null && segment.placement().equals(from)
                 ? with(segment.on(to))
                 : this;
@@ -97,7 +120,18 @@ public record Chain(int epoch, List<Segment> segments) {
         int passed = countWhile(segment ->
                 segment.id().compareTo(keep) < 0 && segment.endPosition().orElse(Long.MAX_VALUE) <= needed);
         int dropped = Math.min(passed, newestCheckpoint);
-        return dropped <= 0 ? this : new Chain(epoch, List.copyOf(segments.subList(dropped, segments.size())));
+        return dropped <= 0 ? this : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())));
+    }
+
+    private @Nullable Segment storedAs(SegmentId id) {
+        if (id.epoch() == COPY_EPOCH) {
+            return segments.stream()
+                    .filter(segment -> id.equals(segment.copy()))
+                    .findFirst()
+                    .orElse(null);
+        }
+        Segment segment = find(id);
+        return segment == null || segment.copy() != null ? null : segment;
     }
 
     private boolean follows(SegmentId id) {
@@ -107,7 +141,7 @@ public record Chain(int epoch, List<Segment> segments) {
     private Chain with(Segment changed) {
         List<Segment> copy = new ArrayList<>(segments);
         copy.set(indexOf(changed.id()), changed);
-        return new Chain(epoch, List.copyOf(copy));
+        return new Chain(epoch, copies, List.copyOf(copy));
     }
 
     private int indexOf(SegmentId id) {

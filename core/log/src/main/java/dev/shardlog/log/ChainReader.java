@@ -37,7 +37,7 @@ public final class ChainReader {
     }
 
     Loglet loglet(Segment segment) {
-        return backends.apply(segment.backend()).loglet(segment.id(), segment.placement());
+        return backends.apply(segment.backend()).loglet(segment.storedAs(), segment.placement());
     }
 
     private CompletableFuture<List<Batch>> blocks(Segment segment, long offset, long limit, int maxBytes) {
@@ -49,7 +49,7 @@ public final class ChainReader {
             List<Batch> batches = new ArrayList<>(blocks.size());
             for (Block block : blocks) {
                 require(
-                        block.segment().equals(segment.id())
+                        block.segment().equals(segment.storedAs())
                                 && block.offset() == expected
                                 && block.nextOffset() <= limit,
                         "a read returns consecutive blocks of its segment, below its limit");

@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * One link of a chain. Offset 0 of its loglet holds a checkpoint, and position {@code start + n} lies at offset
  * {@code n + 1}.
  *
+ * @param id its place in the chain
+ * @param copy the id of the copy that has replaced it on another backend, if one has
  * @param checkpointed whether the opening checkpoint is known to be durable and part of the segment
  * @param end null while the segment is open
  */
 public record Segment(
         SegmentId id,
+        @Nullable SegmentId copy,
         String backend,
         Placement placement,
         long start,
@@ -30,7 +33,12 @@ public record Segment(
     public record End(long length, long atMicros, long bytes) {}
 
     public static Segment open(SegmentId id, String backend, Placement placement, long start) {
-        return new Segment(id, backend, placement, start, false, null);
+        return new Segment(id, null, backend, placement, start, false, null);
+    }
+
+    /** The id under which its backend holds it, which is also the one that users see. */
+    public SegmentId storedAs() {
+        return copy == null ? id : copy;
     }
 
     public long offsetOf(long position) {
@@ -52,14 +60,18 @@ public record Segment(
     }
 
     Segment ended(End at) {
-        return new Segment(id, backend, placement, start, at.length() > 0, at);
+        return new Segment(id, copy, backend, placement, start, at.length() > 0, at);
     }
 
     Segment withCheckpoint() {
-        return new Segment(id, backend, placement, start, true, end);
+        return new Segment(id, copy, backend, placement, start, true, end);
     }
 
     Segment on(Placement holders) {
-        return new Segment(id, backend, holders, start, checkpointed, end);
+        return new Segment(id, copy, backend, holders, start, checkpointed, end);
+    }
+
+    Segment replacedBy(SegmentId copyId, Destination at) {
+        return new Segment(id, copyId, at.backend(), at.placement(), start, checkpointed, end);
     }
 }

@@ -6,4 +6,8 @@ import java.util.List;
 public record Placement(List<Holder> holders) {
     /** One run of one server. */
     public record Holder(String name, long incarnation) {}
+
+    public boolean names(String server) {
+        return holders.stream().anyMatch(holder -> holder.name().equals(server));
+    }
 }

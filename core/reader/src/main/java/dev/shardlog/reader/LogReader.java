@@ -211,7 +211,14 @@ public final class LogReader {
             loop.when(
                     chains.read(segment, cursor.from(), until, cursor.maxBytes()),
                     batches -> read.page().complete(new Page(cursor.from(), batches, segment)),
-                    read.page()::completeExceptionally);
+                    failure -> {
+                        // The segment was trimmed or has been moved, and a newer chain will tell which.
+                        if (failure.kind() == Failure.Kind.GONE) {
+                            loop.when(metadata.sync(), state -> enqueue(read), read.page()::completeExceptionally);
+                        } else {
+                            read.page().completeExceptionally(failure);
+                        }
+                    });
         } else if (loop.hasElapsed(read.deadlineNs(), GRACE)) {
             read.page()
                     .completeExceptionally(Failure.retryable("shard " + cursor.shard() + " has no reachable writer"));

@@ -52,7 +52,7 @@ final class Balancer {
     private static List<Command.Assign.Move> moves(ClusterState state, Predicate<String> trusted) {
         Map<String, ArrayDeque<Shard>> owned = new TreeMap<>();
         state.members(Role.WRITER).stream()
-                .filter(writer -> writer.up() && trusted.test(writer.name()))
+                .filter(writer -> writer.up() && !state.isLeaving(writer.name()) && trusted.test(writer.name()))
                 .forEach(writer -> owned.put(writer.name(), new ArrayDeque<>()));
         for (Shard shard : state.shards()) {
             ArrayDeque<Shard> ofOwner = owned.get(shard.owner());

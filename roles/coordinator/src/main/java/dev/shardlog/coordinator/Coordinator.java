@@ -4,10 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
@@ -49,25 +52,43 @@ public final class Coordinator {
 
     private final Loop loop;
     private final Metadata metadata;
+    private Map<String, Condition> conditions = Map.of();
 
-    public Coordinator(Loop loop, Metadata metadata, Presence presence) {
+    public Coordinator(Loop loop, Metadata metadata, Presence presence, Function<String, Backend> backends) {
         this.loop = loop;
         this.metadata = metadata;
         Balancer balancer = new Balancer(loop);
         Duty switching = new Duty(Coordinator::clear);
         Duty balancing = new Duty(balancer::plan);
         Duty trimming = new Duty(state -> trim(state, loop.wallMicros()));
+        Drainer drainer = new Drainer(loop, metadata, backends);
+        Duty endingDrains = new Duty(Drainer::finish);
+        Duty departures = new Duty(state -> Departures.plan(state, conditions));
+        Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         metadata.onChange(switching::run);
         pace(new Pacer(loop));
         loop.every(TRIM_EVERY, trimming::run);
         loop.every(TICK, () -> {
             switching.run();
             balancing.run();
+            if (isFirst(presence.name())) {
+                drainer.run();
+            }
+            endingDrains.run();
+            if (hasNodesToMove()) {
+                loop.when(
+                        metadata.conditions(),
+                        latest -> {
+                            conditions = latest;
+                            departures.run();
+                            replicas.run();
+                        },
+                        unreachable -> {});
+            }
             presence.report(
                     metadata.state().version() == 0
                             ? Condition.STARTING
-                            : new Condition(
-                                    Balancer.isEven(metadata.state()) ? "" : "an even spread of shards", Map.of()));
+                            : new Condition(waitingFor(drainer), Map.of()));
         });
     }
 
@@ -83,6 +104,26 @@ public final class Coordinator {
                         .orElseGet(() -> completedFuture(metadata.state()))),
                 state -> again.run(),
                 lost -> again.run());
+    }
+
+    private String waitingFor(Drainer drainer) {
+        if (!Balancer.isEven(metadata.state())) {
+            return "an even spread of shards";
+        }
+        return hasNodesToMove() ? "work to move off removed nodes, or onto new ones" : drainer.trouble();
+    }
+
+    private boolean hasNodesToMove() {
+        ClusterState state = metadata.state();
+        return state.members().keySet().stream().anyMatch(state::isLeaving) || new ReplicaMover(state).hasWork();
+    }
+
+    /** Two coordinators that drain at once are safe, but would keep cancelling each other's copies. */
+    private boolean isFirst(String name) {
+        return metadata.state().members(Role.COORDINATOR).stream()
+                .filter(Member::up)
+                .limit(1)
+                .anyMatch(first -> first.name().equals(name));
     }
 
     private static Optional<Command> clear(ClusterState state) {

@@ -58,7 +58,7 @@ final class NetworkCalls implements ClusterCalls {
                 : new LogPage(
                         page.records(),
                         page.next(),
-                        page.segment().id().toString(),
+                        page.segment().storedAs().toString(),
                         page.segment().backend());
     }
 

@@ -64,7 +64,7 @@ final class ShardEndpoints {
 
     private static SegmentView view(Segment segment) {
         Segment.End end = segment.end();
-        String id = segment.id().toString();
+        String id = segment.storedAs().toString();
         return end == null
                 ? new SegmentView(id, segment.backend(), segment.start(), null, null, null)
                 : new SegmentView(

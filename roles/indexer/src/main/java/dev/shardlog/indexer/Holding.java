@@ -38,6 +38,10 @@ final class Holding {
     private @Nullable Directory folder;
     private @Nullable Replica replica;
     private String opening = "opening its files";
+    private boolean held = true;
+
+    /** Whether nothing is open, or opening, or closing. */
+    private boolean idle;
 
     Holding(Surroundings around, Partition partition, long bufferBytes) {
         this.around = around;
@@ -49,7 +53,22 @@ final class Holding {
         open(true);
     }
 
+    /** Says whether the partition still lists this node. One that no longer does is closed, and its files are deleted. */
+    void hold(boolean listed) {
+        held = listed;
+        if (listed && idle) {
+            idle = false;
+            open(true);
+        } else if (!listed && replica != null) {
+            close("no longer one of its replicas", false);
+        }
+    }
+
     private void open(boolean tryLocal) {
+        if (!held) {
+            around.loop().detach(onFiles(this::deleteFiles).whenComplete((done, error) -> idle = true));
+            return;
+        }
         // The sync also brings the type of every field that the files can hold.
         CompletableFuture<Opened> opened = around.metadata()
                 .sync()
@@ -84,10 +103,7 @@ final class Holding {
         Snapshot snapshot = Snapshot.of(state, partition);
         if (snapshot == null) {
             // With no snapshot, no indexer has let cleanup pass position 0.
-            return onFiles(() -> {
-                IndexFiles.keepOnly(folder(), Set.of());
-                return Done.DONE;
-            });
+            return onFiles(this::deleteFiles);
         }
         opening = "downloading its snapshot";
         return onFiles(this::folder)
@@ -103,6 +119,11 @@ final class Holding {
                     }
                     throw failure;
                 });
+    }
+
+    private Done deleteFiles() throws IOException {
+        IndexFiles.keepOnly(folder(), Set.of());
+        return Done.DONE;
     }
 
     private Opened openStore(ClusterState state) throws IOException {
@@ -131,9 +152,13 @@ final class Holding {
 
     private void reopen(String reason, boolean tooOld) {
         LOG.warn("opening partition {} again: {}", partition.id(), reason);
+        close("opening its files again: " + reason, tooOld);
+    }
+
+    private void close(String why, boolean tooOld) {
         Replica ended = requireNonNull(replica);
         replica = null;
-        opening = "opening its files again: " + reason;
+        opening = why;
         Loop loop = around.loop();
         loop.detach(ended.close().thenCompose(closed -> loop.sleep(RETRY_PAUSE)).thenRun(() -> open(!tooOld)));
     }

@@ -4,6 +4,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
@@ -32,9 +33,10 @@ public final class Indexer {
     private final Surroundings around;
     private final Presence presence;
     private final Searches searches;
+    private final Map<Integer, Holding> everHeld = new TreeMap<>();
     private final List<Holding> holdings = new ArrayList<>();
     private final Map<Integer, Holding> byShard = new HashMap<>();
-    private boolean started;
+
     private boolean passing;
 
     public Indexer(
@@ -70,11 +72,10 @@ public final class Indexer {
         if (state.version() == 0) {
             return;
         }
-        if (!started) {
-            start(state);
-        }
+        follow(state);
         holdings.forEach(Holding::tick);
         Map<String, Long> figures = new TreeMap<>();
+        figures.put("partitions", (long) holdings.size());
         figures.put(
                 "lag_millis",
                 holdings.stream().mapToLong(Holding::lagMillis).max().orElse(0));
@@ -91,16 +92,29 @@ public final class Indexer {
         presence.report(new Condition(waitingFor, figures));
     }
 
-    private void start(ClusterState state) {
-        started = true;
+    private void follow(ClusterState state) {
         List<Partition> partitions = Partition.all(state).stream()
                 .filter(partition -> partition.replicas().contains(around.name()))
                 .toList();
+        holdings.clear();
+        byShard.clear();
         for (Partition partition : partitions) {
-            Holding holding = new Holding(around, partition, around.tuning().bufferBytes() / partitions.size());
+            Holding holding = everHeld.computeIfAbsent(
+                    partition.id(),
+                    id -> new Holding(
+                            around,
+                            partition,
+                            around.tuning().bufferBytes() / Math.max(partitions.size(), fairShare(state))));
             holdings.add(holding);
             partition.shards().forEach(shard -> byShard.put(shard, holding));
         }
+        everHeld.values().forEach(holding -> holding.hold(holdings.contains(holding)));
+    }
+
+    /** How many partitions this node will hold once they are spread evenly. */
+    private static int fairShare(ClusterState state) {
+        int indexers = state.settings().expected(Role.INDEXER).size();
+        return Partition.all(state).size() * Math.min(indexers, state.settings().replicas()) / indexers;
     }
 
     private CompletableFuture<Messages.Hits> search(Messages.SearchPartitions request) {

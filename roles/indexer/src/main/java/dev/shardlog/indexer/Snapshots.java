@@ -55,7 +55,10 @@ final class Snapshots {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
-        this.place = Partition.all(around.metadata().state()).indexOf(partition);
+        this.place = Partition.all(around.metadata().state()).stream()
+                .map(Partition::id)
+                .toList()
+                .indexOf(partition.id());
         this.committedNs = loop.nowNs();
     }
 
@@ -104,10 +107,10 @@ final class Snapshots {
         if (isDamaged()) {
             return Duration.ofMillis(LEAST_PERIOD_MILLIS);
         }
-        List<String> replicas = partition.replicas();
+        List<String> replicas = state.shard(partition.id()).replicas();
         String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
         Member member = state.members().get(usual);
-        if (usual.equals(around.name()) || member == null || !member.up()) {
+        if (usual.equals(around.name()) || member == null || !member.up() || !replicas.contains(usual)) {
             return Duration.ofMillis(
                     Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI)));
         }

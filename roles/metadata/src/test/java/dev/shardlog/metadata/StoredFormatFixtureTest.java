@@ -3,54 +3,117 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The fixture was written by format version 1, and is never written again: clusters hold such files. It has every
- * command and every change, and a snapshot with every part of the state.
+ * The fixtures are files of format version 1, and clusters hold such files, so a released one is never written again.
+ * Both come from {@link #HISTORY}: one has it as commands, and the other as a snapshot.
  */
 final class StoredFormatFixtureTest {
+    private static final long FAR = 1L << 33;
+    private static final SegmentId FIRST = new SegmentId(0, 1, 0);
     private static final SegmentId SECOND = new SegmentId(0, 1, 1);
     private static final SegmentId THIRD = new SegmentId(0, 1, 2);
+    private static final SegmentId COPY = Chain.copyId(0, 1);
     private static final Placement HERE = new Placement(List.of(new Placement.Holder("b1", 11)));
     private static final Placement THERE = new Placement(List.of(new Placement.Holder("b2", 12)));
 
-    @Test
+    private static final List<Command> HISTORY = List.of(
+            new Command.Join(member("w1", Role.WRITER, ""), 0),
+            new Command.Join(member("b1", Role.BROKER, "east"), 0),
+            new Command.Join(member("b2", Role.BROKER, "west"), 0),
+            new Command.Subscribe("late"),
+            new Command.Subscribe("gone"),
+            new Command.Unsubscribe("gone", 6),
+            link(null, 0, Segment.open(FIRST, "brokers", HERE, 0)),
+            link(FIRST, FAR + 1, Segment.open(SECOND, "west", HERE, FAR)),
+            link(SECOND, 3, Segment.open(THIRD, "objects", HERE, FAR + 2)),
+            new Command.Extend(List.of(), List.of(THIRD)),
+            new Command.Pass("late", 5, Map.of(0, FAR)),
+            new Command.Trim(List.of(THIRD)),
+            new Command.StartDrain("west", "east", 100),
+            new Command.BeginCopy(COPY),
+            new Command.AdoptCopy(SECOND, COPY, new Destination("east", HERE)),
+            new Command.Relocate(COPY, HERE, THERE),
+            new Command.EndDrain("west", new BackendSpec.Drain("east", 100, 14)),
+            new Command.StartDrain("east", "objects", 200),
+            new Command.Dismiss("b2"),
+            new Command.Switch(3, 0, "objects", List.of(0, 1)),
+            new Command.Clear(1, List.of(0)),
+            new Command.Exclude("brokers", true),
+            new Command.Assign(List.of(new Command.Assign.Move(1, 1, "w1"))),
+            new Command.Replicate(2, List.of(), List.of("i1")),
+            new Command.Judge("w1", 5, Liveness.DOWN),
+            new Command.Fence(9),
+            new Command.Put(Map.of("k", 0L), Map.of("k", new byte[] {1}), List.of()),
+            new Command.Put(Map.of(), Map.of("l", new byte[] {2}), List.of("k")));
+
+    private static Member member(String name, Role role, String backend) {
+        return new Member(name, role, "a", backend, new Address(name, 1), "http://" + name, 5, Liveness.UP);
+    }
+
+    private static Command link(SegmentId last, long length, Segment next) {
+        return new Command.Extend(List.of(new Link(last, new Segment.End(length, 9, 9), next)), List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"commands", "snapshot"})
     @Tag("trap-38")
-    void aMemberStartsFromAFileOfVersionOne() throws IOException {
+    void aMemberStartsFromAFileOfVersionOne(String kind) throws IOException {
         Rig rig = new Rig(1, 1);
         SimDisk disk = rig.emptyDisk();
-        try (InputStream fixture = requireNonNull(getClass().getResourceAsStream("/format-1.metadata.log"))) {
+        try (InputStream fixture = requireNonNull(getClass().getResourceAsStream("/format-1." + kind + ".log"))) {
             disk.replace(Store.FILE, fixture.readAllBytes());
         }
         rig.start(0, disk);
         rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());
 
-        assertThat(state.version()).isEqualTo(19);
-        assertThat(state.settings()).isEqualTo(Rig.CREATE.settings());
-        assertThat(state.order()).isEqualTo(new ClusterState.Order(1, 3));
-        assertThat(state.members().values())
+        assertThat(state.settings().expected()).containsOnlyKeys("w1", "b1");
+        assertThat(state.order().version()).isEqualTo(1);
+        assertThat(state.members())
+                .containsEntry("w1", member("w1", Role.WRITER, "").with(5, Liveness.DOWN));
+        assertThat(state.isLeaving("b2")).isTrue();
+        assertThat(state.backends().values())
                 .containsExactly(
-                        new Member("w1", Role.WRITER, "a", "", new Address("w1", 1), "http://w1", 5, Liveness.DOWN));
-        assertThat(state.shard(0).chain().segments())
-                .containsExactly(
-                        new Segment(SECOND, "brokers", THERE, 1L << 33, true, new Segment.End(3, 9, 9)),
-                        Segment.open(THIRD, "objects", HERE, 2 + (1L << 33)));
+                        new BackendSpec("brokers", Role.BROKER, true, null),
+                        new BackendSpec("east", Role.BROKER, true, new BackendSpec.Drain("objects", 200, 19)),
+                        new BackendSpec("objects", Role.OBJECT_LOG, false, null),
+                        new BackendSpec("west", Role.BROKER, true, null));
+        assertThat(state.shard(0).chain())
+                .isEqualTo(new Chain(
+                        1,
+                        3,
+                        List.of(
+                                new Segment(SECOND, COPY, "east", THERE, FAR, true, new Segment.End(3, 9, 9)),
+                                new Segment(THIRD, null, "objects", HERE, FAR + 2, true, null))));
         assertThat(state.shards())
                 .extracting(Shard::desired)
                 .containsExactly("objects", "objects", "brokers", "brokers");
@@ -58,9 +121,36 @@ final class StoredFormatFixtureTest {
                 .extracting(Shard::target)
                 .containsExactly("objects", "brokers", "brokers", "brokers");
         assertThat(state.shard(1).chain().epoch()).isEqualTo(2);
-        assertThat(state.consumers()).containsOnlyKeys("late");
-        assertThat(state.needed(0)).isEqualTo(1L << 33);
+        assertThat(state.shard(2).replicas()).containsExactly("i1");
+        assertThat(state.consumers()).containsOnlyKeys("late", "i1");
+        assertThat(state.needed(0)).isEqualTo(FAR);
         assertThat(state.fences()).containsExactly(9L);
         assertThat(state.values()).containsOnlyKeys("l");
+    }
+
+    /** Writes the fixtures of a new format into the given folder. */
+    public static void main(String[] arguments) throws IOException {
+        Rig rig = new Rig(1, 1);
+        SimNode node = rig.world.start("m0");
+        MetadataMember.create(node.disk(), Rig.CREATE);
+        new MetadataMember(node, node.network(), node.disk(), node.address(), rig.addresses, MetadataTuning.DEFAULT);
+        MetadataClient client = rig.client();
+        HISTORY.forEach(command -> rig.world.await(client.commit(command)));
+        save(node.disk(), Path.of(arguments[0], "format-1.commands.log"));
+
+        node.kill();
+        rig.start(0, node.disk());
+        for (int padding = 0; padding < 200; padding++) {
+            rig.world.await(client.commit(new Command.Fence(9)));
+        }
+        save(node.disk(), Path.of(arguments[0], "format-1.snapshot.log"));
+    }
+
+    private static void save(Disk disk, Path fixture) throws IOException {
+        try (Disk.File file = disk.open(Store.FILE)) {
+            ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
+            file.read(0, bytes);
+            Files.write(fixture, bytes.array());
+        }
     }
 }

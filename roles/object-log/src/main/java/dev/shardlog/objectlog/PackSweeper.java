@@ -7,11 +7,15 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,18 +76,27 @@ final class PackSweeper {
         });
     }
 
-    /** A pack holds only linked segments, and a shard's linked segments die in order, so its last one decides. */
+    /** A pack holds only segments that were linked. A drain lets them die in any order, so its whole range decides. */
     private CompletableFuture<Done> sweep(SegmentId oldest) {
         watched.remove(oldest.shard());
         return store.list(Keys.packs(oldest.shard()), "")
                 .thenCompose(page -> {
+                    NavigableSet<SegmentId> linked = new TreeSet<>();
+                    registry.segments().stream()
+                            .map(Registry.Linked::id)
+                            .filter(id -> id.shard() == oldest.shard())
+                            .forEach(linked::add);
                     List<String> dead = new ArrayList<>();
                     for (Keys.Pack pack : packs(page)) {
-                        if (isDead(pack.first()) && isDead(pack.last())) {
-                            dead.add(pack.key());
-                        } else {
-                            watch(isDead(pack.last()) ? pack.first() : pack.last());
-                        }
+                        Stream.of(
+                                        List.of(pack.last()),
+                                        linked.subSet(pack.first(), true, pack.last(), true)
+                                                .reversed(),
+                                        List.of(pack.first()))
+                                .flatMap(Collection::stream)
+                                .filter(segment -> !isDead(segment))
+                                .findFirst()
+                                .ifPresentOrElse(this::watch, () -> dead.add(pack.key()));
                     }
                     if (page.truncated() && dead.size() == page.items().size()) {
                         watch(oldest);

@@ -69,6 +69,23 @@ class CleanupTest {
     }
 
     @Test
+    void aPackStaysWhileASegmentBetweenTwoDeadOnesLives() {
+        TestAppender middle = scene.open(new SegmentId(0, 1, 1));
+        TestAppender last = scene.open(new SegmentId(0, 1, 2));
+        scene.write(3, laggard, middle, last);
+        List.of(laggard, middle, last).forEach(scene::end);
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        assertThat(scene.bucket.keys(Keys.PACKS)).hasSize(1);
+
+        scene.registry.trim(laggard.segment());
+        scene.registry.trim(last.segment());
+        scene.pass(5000);
+        scene.assertHolds(middle, 3);
+        scene.registry.trim(middle.segment());
+        scene.until("cleanup", scene::isClean);
+    }
+
+    @Test
     @Tag("trap-26")
     void sweepsLeaveAnOpenSegmentAloneThoughItsUploadIsUnanswered() {
         SimBucket.Rule slow = scene.bucket.holdReplies(Scene::isUpload);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** Checks every state that any node sees against every other. */
 public final class ChainWatch implements Consumer<ClusterState> {
     private final Map<Long, ClusterState> byVersion = new HashMap<>();
+    private final Map<SegmentId, String> backends = new HashMap<>();
     private final Map<SegmentId, Segment> segments = new HashMap<>();
 
     @Override
@@ -32,9 +33,10 @@ public final class ChainWatch implements Consumer<ClusterState> {
             Segment first = segments.merge(segment.id(), segment, (known, seen) -> known.end() == null ? seen : known);
             History.check(
                     first.start() == segment.start()
-                            && first.backend().equals(segment.backend())
+                            && backends.computeIfAbsent(segment.storedAs(), id -> segment.backend())
+                                    .equals(segment.backend())
                             && (segment.end() == null || segment.end().equals(first.end())),
-                    "an end is written once",
+                    "a segment has one end and one backend",
                     shard,
                     segment.start());
         }

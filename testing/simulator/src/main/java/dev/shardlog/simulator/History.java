@@ -73,7 +73,8 @@ public final class History {
             check(record.position() == expected++, "a reader never skips", shard, record.position());
             Slot slot = place(record.write(), shard, record.position(), record.timestamp());
             if (labelled) {
-                String label = page.segment().id() + " on " + page.segment().backend();
+                String label = page.segment().id().toString();
+                // A drain moves a segment under a new name, and its place in the chain stays.
                 check(slot.label == null || slot.label.equals(label), "one segment holds it", shard, record.position());
                 slot.label = label;
             }

@@ -5,6 +5,7 @@ import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
@@ -66,7 +67,10 @@ public final class Nemesis {
                 this::holdSeals,
                 this::skewClock,
                 this::troubleStore,
-                this::slowDisk);
+                this::slowDisk,
+                this::depose,
+                this::drain,
+                this::replaceNode);
         // Leaving some kinds out of each run lets the others go deeper than an even mix would.
         this.faults = new ArrayList<>(
                 all.stream().filter(fault -> random.nextInt(4) > 0).toList());
@@ -206,6 +210,52 @@ public final class Nemesis {
                 ? world.wires().drop(crosses)
                 : world.wires().hold(crosses);
         until("cut " + victim + " from " + others + ", ways " + ways, rule::lift);
+    }
+
+    /** Takes a writer's shards while it, its backends and its clients do not hear of it, so that only a seal stops it. */
+    private void depose() {
+        String victim = pick(cluster.names(Role.WRITER));
+        Wires.Rule rule = world.wires()
+                .drop(message -> message.from().startsWith("metadata")
+                        ? message.to().equals(victim)
+                                || message.to().startsWith("broker")
+                                || (message.to().startsWith("object-log")
+                                        && message.request() instanceof MetadataProtocol.FollowCommands)
+                        : message.request() instanceof Routes.Lookup
+                                && message.from().equals("producer-0"));
+        List<Command.Assign.Move> moves = cluster.state().shards().stream()
+                .filter(shard -> shard.owner().equals(victim))
+                .map(shard -> new Command.Assign.Move(
+                        shard.number(), shard.chain().epoch(), pick(cluster.names(Role.WRITER))))
+                .toList();
+        commit(new Command.Assign(moves));
+        until("depose " + victim + " unheard", rule::lift);
+    }
+
+    private void drain() {
+        boolean brokers = random.nextBoolean();
+        String from = brokers ? SimCluster.BROKERS : SimCluster.OBJECTS;
+        String to = brokers ? SimCluster.OBJECTS : SimCluster.BROKERS;
+        tell("drain " + from);
+        cluster.node("operator")
+                .detach(clients.order(to, clients.allShards())
+                        .thenCompose(ordered -> cluster.node("operator").sleep(Duration.ofMillis(100)))
+                        .thenCompose(cleared -> clients.commit(new Command.StartDrain(from, to, 1 << 20))));
+    }
+
+    /** Adds a node, and dismisses another of its kind. Letting a broker go uses up the allowance of one disk. */
+    private void replaceNode() {
+        Role role = pick(List.of(Role.WRITER, Role.BROKER, Role.OBJECT_LOG));
+        if (cluster.names(role).size() < 5 && (role != Role.BROKER || damaged.add(role))) {
+            String old = pick(cluster.names(role));
+            String added = cluster.add(
+                    role, role == Role.BROKER ? SimCluster.BROKERS : role == Role.OBJECT_LOG ? SimCluster.OBJECTS : "");
+            until("add " + added + ", then dismiss " + old, () -> commit(new Command.Dismiss(old)));
+        }
+    }
+
+    private void commit(Command command) {
+        cluster.node("operator").detach(clients.commit(command));
     }
 
     private void garble() {

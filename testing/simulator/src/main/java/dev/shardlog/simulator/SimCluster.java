@@ -89,6 +89,7 @@ public final class SimCluster {
     private final NavigableMap<String, Role> roles = new TreeMap<>();
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
+    private final Map<String, String> backendOf = new HashMap<>();
     private final List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
@@ -120,6 +121,25 @@ public final class SimCluster {
         IntStream.rangeClosed(1, count).forEach(number -> roles.put(role.label() + "-" + number, role));
     }
 
+    /** Starts a node that the cluster has never heard of, and returns its name. Only a server has a backend. */
+    public String add(Role role, String backend) {
+        String name = role.label() + "-" + (processes.size() + 1);
+        roles.put(name, role);
+        backendOf.put(name, backend);
+        start(name, new SimDisk(world.random()));
+        return name;
+    }
+
+    /** Turns off, for good, the nodes that the cluster has let go. */
+    public void turnOffRemoved() {
+        for (String name : names()) {
+            if (newest.hasLeft(name)) {
+                node(name).kill();
+                roles.remove(name);
+            }
+        }
+    }
+
     /** Starts a node of the cluster on the given disk. */
     public void start(String name, SimDisk disk) {
         Running process = attach(name, disk);
@@ -127,7 +147,8 @@ public final class SimCluster {
         Network network = node.network();
         Metadata metadata = process.metadata();
         Role role = roleOf(name);
-        String backend = role == Role.BROKER ? BROKERS : role == Role.OBJECT_LOG ? OBJECTS : "";
+        String backend =
+                backendOf.getOrDefault(name, role == Role.BROKER ? BROKERS : role == Role.OBJECT_LOG ? OBJECTS : "");
         Registry registry = new BackendRegistry(metadata, backend);
         Member self = new Member(name, role, name, backend, node.address(), "", 0, Registry.Liveness.UP);
         Presence presence = recorded(new Membership(node, process.metadata(), self));
@@ -136,10 +157,17 @@ public final class SimCluster {
                 MetadataMember member = new MetadataMember(node, network, disk, node.address(), members, METADATA);
                 node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
             }
-            case COORDINATOR -> new Coordinator(node, metadata, presence);
+            case COORDINATOR -> new Coordinator(node, metadata, presence, process.backends());
             case WRITER -> new Writer(node, network, metadata, presence, process.backends(), WRITER);
             case BROKER -> new Broker(node, network, disk, registry, presence, BrokerTuning.SMALL);
-            case OBJECT_LOG -> new ObjectLog(node, network, bucket.view(node), registry, presence, OBJECT_LOG);
+            case OBJECT_LOG ->
+                new ObjectLog(
+                        node,
+                        network,
+                        bucket.view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
+                        registry,
+                        presence,
+                        OBJECT_LOG);
             case OBJECT_STORE, INDEXER -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
     }
@@ -164,7 +192,7 @@ public final class SimCluster {
 
     private static Backend open(SimNode node, Metadata metadata, String backend) {
         Registry registry = new BackendRegistry(metadata, backend);
-        return backend.equals(BROKERS)
+        return metadata.state().backend(backend).servedBy() == Role.BROKER
                 ? new BrokerBackend(node, node.network(), registry)
                 : new ObjectBackend(node, node.network(), registry);
     }
@@ -215,6 +243,12 @@ public final class SimCluster {
     /** What keeps the cluster from being green with every shard on its desired backend; empty if nothing does. */
     public String trouble() {
         for (String name : roles.keySet()) {
+            if (newest.hasLeft(name)) {
+                continue;
+            }
+            if (newest.isLeaving(name)) {
+                return name + " is leaving";
+            }
             Member member = newest.members().get(name);
             if (!node(name).alive() || member == null || !member.up()) {
                 return name + " is down";
@@ -227,6 +261,9 @@ public final class SimCluster {
             if (!shard.settledOn(shard.desired())) {
                 return "not settled: " + shard;
             }
+        }
+        if (newest.backends().values().stream().anyMatch(spec -> spec.drain() != null)) {
+            return "a drain is running";
         }
         return newest.plans().stream()
                 .filter(Plan::isActive)

@@ -22,6 +22,7 @@ public final class SimConsumer {
     private final boolean labelled;
     private final NavigableMap<Integer, Long> positions;
     private boolean following;
+    private String lastFailure = "";
 
     SimConsumer(SimCluster.Running process, LogReader reader, History history, Subscription start, boolean labelled) {
         this.process = process;
@@ -55,6 +56,11 @@ public final class SimConsumer {
         return positions.equals(tails);
     }
 
+    @Override
+    public String toString() {
+        return process.node().name() + " at " + positions + ", last failure: " + lastFailure;
+    }
+
     public long position(int shard) {
         return requireNonNull(positions.get(shard));
     }
@@ -71,6 +77,7 @@ public final class SimConsumer {
                 },
                 failure -> {
                     History.check(failure.isPassing(), "a consumer gets its data, not " + failure, shard, from);
+                    lastFailure = failure.getMessage();
                     node.schedule(PAUSE, () -> readOn(shard));
                 });
     }

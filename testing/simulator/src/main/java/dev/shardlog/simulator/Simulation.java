@@ -84,7 +84,7 @@ public final class Simulation {
         cluster.world()
                 .runUntil(
                         Duration.ofMinutes(2),
-                        "the consumers to finish",
+                        List.of(tails, live, last),
                         () -> live.hasReached(tails) && last.hasReached(tails));
         clients.history().checkComplete(tails);
     }
@@ -92,6 +92,7 @@ public final class Simulation {
     /** Durable means that it survives a power loss everywhere, plus the loss of any one disk. */
     private static void surviveTheWorst(SimCluster cluster) {
         cluster.awaitGreen();
+        cluster.turnOffRemoved();
         RandomGenerator random = cluster.world().random();
         List<String> candidates = cluster.names(random.nextBoolean() ? Role.BROKER : Role.METADATA);
         String wiped = candidates.get(random.nextInt(candidates.size()));

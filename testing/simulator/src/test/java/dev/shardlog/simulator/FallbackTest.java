@@ -106,7 +106,9 @@ class FallbackTest {
     @ValueSource(strings = {BROKERS, OBJECTS})
     void aPreflightWaitsForNoSeal(String target) {
         Scene scene = new Scene(1, BROKERS);
-        scene.world.wires().hold(message -> message.request().getClass().getSimpleName().startsWith("Seal"));
+        scene.world
+                .wires()
+                .hold(message -> message.request().getClass().getSimpleName().startsWith("Seal"));
         Preflight.Passed passed = scene.world.await(scene.app
                 .network()
                 .call(World.addressOf(scene.owner(0)), new Preflight(target, 1000), Duration.ofSeconds(5)));

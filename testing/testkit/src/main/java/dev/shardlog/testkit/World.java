@@ -81,8 +81,8 @@ public final class World {
         nowNs = untilNs;
     }
 
-    /** Runs until the condition holds, and fails if it does not within the limit. */
-    public void runUntil(Duration limit, String what, BooleanSupplier condition) {
+    /** Runs until the condition holds, and fails, showing {@code what} as it is then, if it does not within the limit. */
+    public void runUntil(Duration limit, Object what, BooleanSupplier condition) {
         long untilNs = nowNs + limit.toNanos();
         while (!condition.getAsBoolean()) {
             if (!step(untilNs)) {

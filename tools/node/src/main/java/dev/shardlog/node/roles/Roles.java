@@ -39,6 +39,6 @@ public final class Roles {
     }
 
     private static void startCoordinator(Node node, Host host) {
-        host.build(() -> new Coordinator(host.loop(), host.metadata(), host.presence()));
+        host.build(() -> new Coordinator(host.loop(), host.metadata(), host.presence(), new Backends(host)));
     }
 }

@@ -1,0 +1,61 @@
+package dev.shardlog.cluster;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Gives shards to indexers, and keeps each indexer's hold on cleanup in step with what it has been given. */
+final class Replicas {
+    /** Enough to keep several cores indexing, and few enough that a search visits few Lucene segments. */
+    private static final int PARTITIONS_PER_SET = 4;
+
+    private Replicas() {}
+
+    /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */
+    static void deal(Draft draft) {
+        List<String> indexers = draft.settings.expected(Role.INDEXER);
+        int copies = Math.min(draft.settings.replicas(), indexers.size());
+        Map<List<String>, List<Integer>> bySet = new LinkedHashMap<>();
+        for (int shard = 0; shard < draft.shards().size(); shard++) {
+            List<String> set = new ArrayList<>();
+            for (int copy = 0; copy < copies; copy++) {
+                set.add(indexers.get((shard * copies + copy) % indexers.size()));
+            }
+            bySet.computeIfAbsent(set.stream().sorted().toList(), unseen -> new ArrayList<>())
+                    .add(shard);
+        }
+        bySet.forEach((set, shards) -> {
+            int count = Math.min(PARTITIONS_PER_SET, shards.size());
+            for (int part = 0; part < count; part++) {
+                place(draft, shards.subList(part * shards.size() / count, (part + 1) * shards.size() / count), set);
+            }
+        });
+    }
+
+    /** Makes these the replicas of one partition's shards. A newcomer holds back cleanup from the head. */
+    static void place(Draft draft, List<Integer> partition, List<String> replicas) {
+        Set<String> concerned = new TreeSet<>(replicas);
+        concerned.addAll(draft.shards().get(partition.getFirst()).replicas());
+        for (String indexer : concerned) {
+            Subscription known = draft.consumers().get(indexer);
+            NavigableMap<Integer, Long> positions = known == null ? new TreeMap<>() : new TreeMap<>(known.positions());
+            for (int shard : partition) {
+                if (replicas.contains(indexer)) {
+                    positions.putIfAbsent(
+                            shard, draft.shards().get(shard).chain().head());
+                } else {
+                    positions.remove(shard);
+                }
+            }
+            draft.consumers()
+                    .compute(indexer, (name, old) -> positions.isEmpty() ? null : new Subscription(0, true, positions));
+        }
+        partition.forEach(shard ->
+                draft.shards().set(shard, draft.shards().get(shard).heldBy(partition.getFirst(), replicas)));
+    }
+}

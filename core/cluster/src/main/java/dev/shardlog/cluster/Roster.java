@@ -1,0 +1,77 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+
+/** The rules by which nodes become part of the cluster, and stop being part of it. */
+final class Roster {
+    private static final int LEAST_BROKERS = 3;
+
+    private Roster() {}
+
+    /** A node that has never run is expected from now on. The first server of a backend registers that backend. */
+    static void admit(Draft draft, Member member) {
+        ClusterState state = draft.before;
+        if (state.hasLeft(member.name())) {
+            throw Failure.conflict(member.name() + " was removed from the cluster; a new node needs a new name");
+        }
+        if (!state.members().containsKey(member.name())
+                && !draft.settings.expected().containsKey(member.name())) {
+            if (member.role() == Role.INDEXER
+                    && draft.settings.expected(Role.INDEXER).isEmpty()) {
+                throw Failure.conflict("a cluster that was created without indexers stays a plain log");
+            }
+            if (state.consumers().containsKey(member.name())) {
+                throw Failure.conflict("a consumer is named " + member.name() + " already");
+            }
+            draft.settings = draft.settings.expecting(expected -> expected.put(member.name(), member.role()));
+        }
+        if (!member.backend().isEmpty()) {
+            BackendSpec spec =
+                    state.backends().getOrDefault(member.backend(), new BackendSpec(member.backend(), member.role()));
+            if (spec.servedBy() != member.role()) {
+                throw Failure.conflict("backend '" + spec.name() + "' is served by the role "
+                        + spec.servedBy().label());
+            }
+            draft.backends().put(spec.name(), spec);
+        }
+    }
+
+    /** Stops expecting a node, unless the cluster could not do without it. */
+    static void dismiss(Draft draft, String name) {
+        ClusterState state = draft.before;
+        Role role = state.settings().expected().get(name);
+        Member member = state.members().get(name);
+        if (role == null) {
+            if (member == null) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no node '" + name + "'");
+            }
+            return;
+        }
+        draft.settings = draft.settings.expecting(expected -> expected.remove(name));
+        List<String> others = draft.settings.expected(role);
+        switch (role) {
+            case METADATA, OBJECT_STORE ->
+                throw Failure.invalid("the number of nodes with the role " + role.label()
+                        + " is fixed; replace one by starting it with an empty disk");
+            case BROKER, OBJECT_LOG -> {
+                String backend = member == null ? "" : member.backend();
+                long left = others.stream()
+                        .map(state.members()::get)
+                        .filter(other ->
+                                other != null && other.up() && other.backend().equals(backend))
+                        .count();
+                int least = role == Role.BROKER ? LEAST_BROKERS : 1;
+                if (left < least && state.isInUse(backend)) {
+                    throw Failure.conflict("backend '" + backend + "' needs " + least
+                            + " other running servers; add one, or drain it first");
+                }
+            }
+            case COORDINATOR, WRITER, INDEXER -> {
+                if (others.isEmpty()) {
+                    throw Failure.conflict(name + " is the last " + role.label() + "; add another first");
+                }
+            }
+        }
+    }
+}

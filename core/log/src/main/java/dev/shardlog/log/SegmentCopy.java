@@ -1,0 +1,93 @@
+package dev.shardlog.log;
+
+import static dev.shardlog.runtime.Invariants.require;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Copies an ended segment, block for block, into a new loglet. Offsets stay as they are, and so positions do. */
+public final class SegmentCopy implements Loglet.Listener {
+    private static final int STEP_BYTES = 4 << 20;
+    private static final Duration STEP_LIMIT = Duration.ofSeconds(20);
+
+    private final Loop loop;
+    private final Loglet source;
+    private final SegmentId id;
+    private final long length;
+    private final long bytesPerSecond;
+    private final Loglet.Appender appender;
+    private final CompletableFuture<Done> copied = new CompletableFuture<>();
+    private CompletableFuture<Done> confirmed = new CompletableFuture<>();
+    private long sent;
+
+    private SegmentCopy(Loop loop, Loglet source, Loglet target, SegmentId id, long length, long bytesPerSecond) {
+        this.loop = loop;
+        this.source = source;
+        this.id = id;
+        this.length = length;
+        this.bytesPerSecond = bytesPerSecond;
+        this.appender = target.open(this);
+    }
+
+    /** Completes when all of the copy is durable. After a failure, another attempt needs another id. */
+    public static CompletableFuture<Done> run(
+            Loop loop,
+            Function<String, Backend> backends,
+            Segment segment,
+            SegmentId id,
+            Destination to,
+            long bytesPerSecond) {
+        SegmentCopy copy = new SegmentCopy(
+                loop,
+                new ChainReader(backends).loglet(segment),
+                backends.apply(to.backend()).loglet(id, to.placement()),
+                id,
+                requireNonNull(segment.end()).length(),
+                bytesPerSecond);
+        copy.step();
+        return copy.copied.whenComplete((done, failure) -> copy.appender.close());
+    }
+
+    private void step() {
+        if (sent == length) {
+            copied.complete(Done.DONE);
+            return;
+        }
+        int stepBytes = (int) Math.min(STEP_BYTES, bytesPerSecond);
+        CompletableFuture<Done> paced = source.read(sent, length, stepBytes).thenCompose(blocks -> {
+            confirmed = new CompletableFuture<>();
+            long bytes = 0;
+            for (Block block : blocks) {
+                require(block.offset() == sent, "a copy has no gaps");
+                appender.append(block.movedTo(id, sent));
+                sent = block.nextOffset();
+                bytes += block.size();
+            }
+            return loop.within(STEP_LIMIT, "copying to " + id, confirmed)
+                    .thenCombine(
+                            loop.sleep(Duration.ofSeconds(bytes).dividedBy(bytesPerSecond)), (one, other) -> Done.DONE);
+        });
+        loop.when(paced, done -> step(), copied::completeExceptionally);
+    }
+
+    @Override
+    public void durable(long tail) {
+        if (tail == sent) {
+            confirmed.complete(Done.DONE);
+        }
+    }
+
+    @Override
+    public void broken(Failure cause) {
+        confirmed.completeExceptionally(cause);
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shardlog.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.Segment;
+import dev.shardlog.log.SegmentCopy;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Loop;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Moves a draining backend's ended segments elsewhere, oldest first. Each copy gets an id of its own and replaces its
+ * original in one commit, so an attempt that fails at any point leaves only an orphan.
+ */
+final class Drainer {
+    /** Short segments cost round trips rather than bytes, so several shards are copied at once, sharing the rate. */
+    private static final int AT_ONCE = 8;
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Function<String, Backend> backends;
+    private final Set<Integer> copying = new HashSet<>();
+    private String trouble = "";
+
+    Drainer(Loop loop, Metadata metadata, Function<String, Backend> backends) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.backends = backends;
+    }
+
+    /** Ends the drain of a backend that holds nothing more, or that shards have been ordered back to. */
+    static Optional<Command> finish(ClusterState state) {
+        return state.backends().values().stream()
+                .filter(spec -> spec.drain() != null && (!state.isInUse(spec.name()) || state.isDesired(spec.name())))
+                .findFirst()
+                .map(spec -> new Command.EndDrain(spec.name(), requireNonNull(spec.drain())));
+    }
+
+    void run() {
+        ClusterState state = metadata.state();
+        for (BackendSpec spec : state.backends().values()) {
+            BackendSpec.Drain drain = spec.drain();
+            for (int shard = 0; drain != null && shard < state.shards().size() && copying.size() < AT_ONCE; shard++) {
+                Chain chain = state.shard(shard).chain();
+                chain.segments().stream()
+                        .filter(segment ->
+                                segment.end() != null && segment.backend().equals(spec.name()))
+                        .findFirst()
+                        .ifPresent(segment -> start(segment, chain.copies(), drain));
+            }
+        }
+    }
+
+    /** Why the last attempt failed, while there is something to drain; otherwise empty. */
+    String trouble() {
+        return metadata.state().backends().values().stream().anyMatch(spec -> spec.drain() != null) ? trouble : "";
+    }
+
+    private void start(Segment segment, int copies, BackendSpec.Drain drain) {
+        int shard = segment.id().shard();
+        Optional<Placement> placement = backends.apply(drain.to()).place(shard);
+        if (placement.isEmpty()) {
+            trouble = "backend '" + drain.to() + "' to take a drain's copies";
+        } else if (copying.add(shard)) {
+            Destination to = new Destination(drain.to(), placement.get());
+            SegmentId id = Chain.copyId(shard, copies + 1);
+            long rate = Math.max(
+                    1,
+                    drain.bytesPerSecond()
+                            / Math.min(AT_ONCE, metadata.state().shards().size()));
+            loop.when(
+                    metadata.commit(new Command.BeginCopy(id))
+                            .thenCompose(granted -> SegmentCopy.run(loop, backends, segment, id, to, rate))
+                            .thenCompose(copied -> metadata.commit(new Command.AdoptCopy(segment.id(), id, to))),
+                    adopted -> {
+                        trouble = "";
+                        copying.remove(shard);
+                        run();
+                    },
+                    failure -> {
+                        trouble = "a drain's copy of segment " + segment.id() + ": " + failure.getMessage();
+                        copying.remove(shard);
+                    });
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backends and nodes come and go under load. */
+class ChangesTest {
+    private static Scene loaded(String backend) {
+        Scene scene = new Scene(4, backend);
+        scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
+        scene.runMillis(7000);
+        return scene;
+    }
+
+    private static void dismiss(Scene scene, String name) {
+        scene.world.await(scene.clients.commit(new Command.Dismiss(name)));
+        scene.until(name + " has left", () -> scene.cluster.state().hasLeft(name));
+        scene.cluster.turnOffRemoved();
+    }
+
+    @Test
+    @Tag("trap-21")
+    void aNewBackendIsUsedAtOnceWhileOneViewIsStaleAndThenEverythingRestarts() {
+        Scene scene = loaded(BROKERS);
+        String stale = scene.owner(0);
+        Wires.Rule deaf = scene.world.wires().drop(scene.between(stale, "metadata", true));
+        IntStream.range(0, 3).forEach(broker -> scene.cluster.add(Role.BROKER, "east"));
+        scene.until("it is registered", () -> scene.cluster.state().backends().containsKey("east"));
+        scene.switchTo("east");
+        assertThat(scene.cluster.process(stale).metadata().state().backends()).doesNotContainKey("east");
+        scene.runMillis(500);
+        deaf.lift();
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.names().forEach(scene.cluster::reboot);
+        assertThat(scene.verify()).isGreaterThan(1000);
+        assertThat(scene.open(0).backend()).isEqualTo("east");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aDrainedBackendCanBeTurnedOffAndALaggardStillReadsEverything(String from) {
+        Scene scene = loaded(from);
+        String to = from.equals(BROKERS) ? OBJECTS : BROKERS;
+        Command drain = new Command.StartDrain(from, to, 20_000);
+        assertThatThrownBy(() -> scene.world.await(scene.clients.commit(drain)))
+                .hasMessageContaining("switch them first");
+        scene.switchTo(to);
+        long bytes = scene.cluster.state().shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.backend().equals(from))
+                .mapToLong(segment -> segment.end().bytes())
+                .sum();
+        long startNs = scene.world.nowNs();
+        scene.world.await(scene.clients.commit(drain));
+        scene.runMillis(1500);
+        scene.cluster.reboot("coordinator-1");
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(from));
+        assertThat((scene.world.nowNs() - startNs) / 1e9).as("the rate is kept").isGreaterThan(0.9 * bytes / 20_000);
+        scene.cluster
+                .names(from.equals(BROKERS) ? Role.BROKER : Role.OBJECT_LOG)
+                .forEach(name -> dismiss(scene, name));
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void everyBrokerAndWriterIsReplacedUnderLoad() {
+        Scene scene = loaded(BROKERS);
+        assertThatThrownBy(() -> dismiss(scene, "broker-1")).hasMessageContaining("needs 3 other running servers");
+        for (Role role : List.of(Role.BROKER, Role.WRITER)) {
+            for (String old : scene.cluster.names(role)) {
+                scene.cluster.add(role, role == Role.BROKER ? BROKERS : "");
+                scene.cluster.awaitGreen();
+                dismiss(scene, old);
+                scene.runMillis(1000);
+                scene.cluster.awaitGreen();
+            }
+        }
+        assertThat(scene.cluster.names()).doesNotContain("broker-1", "broker-2", "broker-3", "writer-1");
+        assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+}
