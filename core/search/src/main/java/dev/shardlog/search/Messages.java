@@ -29,25 +29,31 @@ public final class Messages {
      */
     public record Target(int partition, long[] floors) {}
 
+    /** Counts the terms of a search. {@code evenIfLagging} is as in {@link SearchPartitions}. */
+    public record SurveyPartitions(List<Target> targets, Search search, boolean evenIfLagging)
+            implements Request<Statistics> {}
+
     /**
-     * What to find.
+     * @param statistics null if the search needs none, or these partitions are all there are
+     * @param evenIfLagging false while the caller may still find a replica that is up to date
+     */
+    public record SearchPartitions(
+            List<Target> targets, Search search, @Nullable Statistics statistics, boolean evenIfLagging)
+            implements Request<Parts> {}
+
+    public record Parts(List<Part> parts) {}
+
+    /**
+     * What was found in one index.
      *
-     * @param top how many of the best hits to return
-     * @param countUpTo matches past this many need not be counted
-     */
-    public record Search(String index, Query query, int top, int countUpTo, boolean withSource) {}
-
-    /** @param evenIfLagging false while the caller may still find a replica that is up to date */
-    public record SearchPartitions(List<Target> targets, Search search, boolean evenIfLagging)
-            implements Request<Hits> {}
-
-    /**
+     * @param scope its place in {@link Search#scopes}
      * @param exact false if {@code total} is only a lower bound
-     * @param best in no particular order
+     * @param best in the order in which ties are broken
      */
-    public record Hits(long total, boolean exact, List<Hit> best) {}
+    public record Part(int scope, long total, boolean exact, List<Hit> best, List<Aggregation.Partial> aggregations) {}
 
-    public record Hit(float score, Document document) {}
+    /** @param sort a key for each level of the search's sort */
+    public record Hit(float score, List<Key> sort, Document document) {}
 
     /** Stops applying one shard for a moment, and tells where, so that replicas can be compared at one position. */
     public record HoldShard(int shard) implements Request<Long> {}

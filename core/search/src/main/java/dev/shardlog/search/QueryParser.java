@@ -1,97 +1,115 @@
 package dev.shardlog.search;
 
 import dev.shardlog.runtime.Failure;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Turns OpenSearch's query language into a {@link Query}, and refuses by name whatever it does not support. */
+/**
+ * Turns OpenSearch's query language into a {@link Query}, and refuses by name whatever it does not support. One parser
+ * reads all the queries of a request, which share its limits.
+ */
 final class QueryParser {
-    private static final int MAX_CLAUSES = 1024;
-    private static final int MAX_TERM_CHARS = 32_766;
-    private static final BigInteger LEAST = BigInteger.valueOf(Long.MIN_VALUE);
-    private static final BigInteger GREATEST = BigInteger.valueOf(Long.MAX_VALUE);
+    private static final int MAX_DEPTH = 20;
 
-    private final Mapping mapping;
-    private int clauses;
+    private final FieldQueries fields;
+    private final MatchParser matches;
+    private int depth;
 
-    private QueryParser(Mapping mapping) {
-        this.mapping = mapping;
+    QueryParser(Mapping mapping) {
+        this.fields = new FieldQueries(mapping);
+        this.matches = new MatchParser(fields);
     }
 
-    /** The query of a request to search or count. */
-    static Query parse(Mapping mapping, JsonNode request) {
-        return request.has("query") ? new QueryParser(mapping).clause(request.get("query")) : new Query.All();
-    }
-
-    private Query clause(JsonNode json) {
-        if (++clauses > MAX_CLAUSES) {
-            throw Failure.invalid("a query may have at most " + MAX_CLAUSES + " clauses");
+    Query parse(JsonNode json) {
+        fields.countClause();
+        if (++depth > MAX_DEPTH) {
+            throw Failure.invalid("a query may be at most " + MAX_DEPTH + " levels deep");
         }
-        Map.Entry<String, JsonNode> only = onlyMember("query", json);
+        Map.Entry<String, JsonNode> only = Json.onlyMember("query", json);
+        String kind = only.getKey();
         JsonNode body = only.getValue();
-        return switch (only.getKey()) {
-            case "match_all" -> {
-                Json.allow("match_all", body, "boost");
-                yield boosted(new Query.All(), body);
+        Query query = switch (kind) {
+            case "match_all", "match_none" -> {
+                Json.allow(kind, body, "boost");
+                yield boosted(kind.equals("match_all") ? new Query.All() : new Query.None(), body);
             }
-            case "match" -> match(onlyMember("match", body));
-            case "term" -> term(onlyMember("term", body));
-            case "range" -> range(onlyMember("range", body));
-            case "bool" -> bool(body);
-            default -> throw Failure.invalid("query [" + only.getKey() + "] is not supported");
+            case "match" -> onField(kind, body, "query", matches::match);
+            case "match_phrase" -> onField(kind, body, "query", matches::phrase);
+            case "multi_match" -> boosted(matches.multiMatch(body), body);
+            case "term" ->
+                onField(kind, body, "value", (path, options) -> fields.equalTo(path, valueOf(kind, options)));
+            case "prefix" ->
+                onField(kind, body, "value", (path, options) -> fields.prefix(path, valueOf(kind, options)));
+            case "fuzzy" -> onField(kind, body, "value", this::fuzzy);
+            case "range" -> onField(kind, body, "value", this::range);
+            case "terms" -> boosted(terms(body), body);
+            case "ids" -> {
+                Json.allow(kind, body, "values", "boost");
+                yield boosted(fields.anyOf("_id", Json.scalars("values", body.path("values"))), body);
+            }
+            case "exists" -> {
+                Json.allow(kind, body, "field", "boost");
+                yield boosted(fields.exists(Json.scalar("field", body.path("field"))), body);
+            }
+            case "bool" -> boosted(bool(body), body);
+            case "constant_score" -> {
+                Json.allow(kind, body, "filter", "boost");
+                yield boosted(new Query.Constant(parse(body.path("filter"))), body);
+            }
+            case "dis_max" -> {
+                Json.allow(kind, body, "queries", "tie_breaker", "boost");
+                yield boosted(new Query.Best(clauses(body.path("queries")), MatchParser.tieBreaker(body, 0)), body);
+            }
+            default -> throw Failure.invalid("query [" + kind + "] is not supported");
         };
+        depth--;
+        return query;
     }
 
-    private Query match(Map.Entry<String, JsonNode> clause) {
-        JsonNode options = longForm(clause.getValue(), "query");
-        Json.allow("match", options, "query", "operator", "boost");
-        String text = Json.scalar("query", options.path("query"));
-        String operator = options.has("operator") ? Json.scalar("operator", options.get("operator")) : "or";
-        if (!operator.matches("(?i)and|or")) {
-            throw Failure.invalid("[operator] must be 'and' or 'or', not [" + operator + "]");
+    private static Query onField(
+            String kind, JsonNode body, String shortFor, BiFunction<String, JsonNode, Query> parse) {
+        Map.Entry<String, JsonNode> clause = Json.onlyMember(kind, body);
+        JsonNode options = Json.longForm(clause.getValue(), shortFor);
+        return boosted(parse.apply(clause.getKey(), options), options);
+    }
+
+    private static String valueOf(String kind, JsonNode options) {
+        Json.allow(kind, options, "value", "boost");
+        return Json.scalar("value", options.path("value"));
+    }
+
+    private Query fuzzy(String path, JsonNode options) {
+        Json.allow(
+                "fuzzy", options, "value", "fuzziness", "prefix_length", "max_expansions", "transpositions", "boost");
+        return fields.fuzzy(
+                path, Json.scalar("value", options.path("value")), Fuzziness.parse(options, "transpositions"));
+    }
+
+    private Query terms(JsonNode body) {
+        Json.members("terms", body);
+        ObjectNode rest = Json.object().setAll((ObjectNode) body);
+        if (!rest.path("boost").isArray()) {
+            rest.remove("boost");
         }
-        Field field = mapping.searchable(clause.getKey());
-        return boosted(
-                field != null && field.indexed() && field.type() == FieldType.TEXT
-                        ? new Query.Words(clause.getKey(), text, operator.equalsIgnoreCase("and"))
-                        : equalTo(clause.getKey(), text),
-                options);
-    }
-
-    private Query term(Map.Entry<String, JsonNode> clause) {
-        JsonNode options = longForm(clause.getValue(), "value");
-        Json.allow("term", options, "value", "boost");
-        return boosted(equalTo(clause.getKey(), Json.scalar("value", options.path("value"))), options);
-    }
-
-    private Query equalTo(String path, String text) {
-        if (path.equals("_id")) {
-            return new Query.Id(text);
+        Map.Entry<String, JsonNode> clause = Json.onlyMember("terms", rest);
+        if (!clause.getValue().isArray()) {
+            throw Failure.invalid("[terms] needs an array of values; looking them up in a document is not supported");
         }
-        Field field = leaf(path);
-        if (field == null) {
-            return new Query.None();
-        }
-        return field.type().isNumeric()
-                ? between(path, field, text, true, text, true)
-                : new Query.Exact(path, termOf(path, field, text));
+        return fields.anyOf(clause.getKey(), Json.scalars("terms", clause.getValue()));
     }
 
-    private Query range(Map.Entry<String, JsonNode> clause) {
-        JsonNode options = clause.getValue();
+    private Query range(String path, JsonNode options) {
         Json.allow("range", options, "gt", "gte", "lt", "lte", "boost");
-        String from = end(options, "gt", "gte");
-        String to = end(options, "lt", "lte");
-        Field field = leaf(clause.getKey());
-        return field == null
-                ? new Query.None()
-                : boosted(
-                        between(clause.getKey(), field, from, !options.hasNonNull("gt"), to, !options.hasNonNull("lt")),
-                        options);
+        return fields.between(
+                path,
+                end(options, "gt", "gte"),
+                !options.hasNonNull("gt"),
+                end(options, "lt", "lte"),
+                !options.hasNonNull("lt"));
     }
 
     private static @Nullable String end(JsonNode options, String open, String closed) {
@@ -102,82 +120,24 @@ final class QueryParser {
         return options.hasNonNull(name) ? Json.scalar(name, options.get(name)) : null;
     }
 
-    private static Query between(
-            String path, Field field, @Nullable String from, boolean withFrom, @Nullable String to, boolean withTo) {
-        if (!field.type().isNumeric()) {
-            return new Query.TermRange(
-                    path,
-                    from == null ? null : termOf(path, field, from),
-                    withFrom,
-                    to == null ? null : termOf(path, field, to),
-                    withTo);
-        }
-        BigInteger low = from == null ? LEAST : LEAST.max(Values.bound(path, field.type(), from, true, withFrom));
-        BigInteger high = to == null ? GREATEST : GREATEST.min(Values.bound(path, field.type(), to, false, withTo));
-        return low.compareTo(high) > 0
-                ? new Query.None()
-                : new Query.NumberRange(path, low.longValue(), high.longValue(), field.docValues());
-    }
-
-    private static String termOf(String path, Field field, String text) {
-        if (text.length() > MAX_TERM_CHARS) {
-            throw Failure.invalid("a term for [" + path + "] is longer than " + MAX_TERM_CHARS + " characters");
-        }
-        return field.type() == FieldType.BOOLEAN ? String.valueOf(Values.truth(path, text)) : text;
-    }
-
     private Query bool(JsonNode body) {
         Json.allow("bool", body, "must", "filter", "should", "must_not", "minimum_should_match", "boost");
-        return boosted(
-                new Query.Bool(
-                        clauses(body.path("must")),
-                        clauses(body.path("filter")),
-                        clauses(body.path("should")),
-                        clauses(body.path("must_not")),
-                        Json.count(body, "minimum_should_match", 0)),
-                body);
+        List<Query> should = clauses(body.path("should"));
+        return new Query.Bool(
+                clauses(body.path("must")),
+                clauses(body.path("filter")),
+                should,
+                clauses(body.path("must_not")),
+                MinimumMatch.parse(body).of(should.size()));
     }
 
     private List<Query> clauses(JsonNode json) {
-        if (json.isMissingNode()) {
-            return List.of();
-        }
-        return json.isArray() ? json.valueStream().map(this::clause).toList() : List.of(clause(json));
-    }
-
-    /** Null if no document can have a value there. */
-    private @Nullable Field leaf(String path) {
-        if (Mapping.isReserved(path)) {
-            throw Failure.invalid("this query is not supported on field [" + path + "]");
-        }
-        Field field = mapping.searchable(path);
-        if (field != null && !field.indexed()) {
-            throw Failure.invalid("cannot search on field [" + path + "] since it is not indexed");
-        }
-        return field == null || field.type() == FieldType.OBJECT ? null : field;
+        return Json.elements(json).stream().map(this::parse).toList();
     }
 
     private static Query boosted(Query query, JsonNode options) {
-        if (!options.has("boost")) {
-            return query;
-        }
-        float factor = Values.decimal("boost", Json.scalar("boost", options.get("boost")))
-                .floatValue();
-        if (factor < 0 || !Float.isFinite(factor)) {
-            throw Failure.invalid("[boost] must be a finite number from 0 up");
-        }
-        return new Query.Boost(query, factor);
-    }
-
-    private static JsonNode longForm(JsonNode json, String name) {
-        return json.isObject() ? json : Json.object().set(name, json);
-    }
-
-    private static Map.Entry<String, JsonNode> onlyMember(String what, JsonNode json) {
-        Set<Map.Entry<String, JsonNode>> members = Json.members(what, json);
-        if (members.size() != 1) {
-            throw Failure.invalid("[" + what + "] needs exactly one member, not " + json.propertyNames());
-        }
-        return members.iterator().next();
+        return options.has("boost") && !options.get("boost").isArray()
+                ? new Query.Boost(query, MatchParser.boost(Json.scalar("boost", options.get("boost"))))
+                : query;
     }
 }

@@ -44,8 +44,13 @@ final class Replicas {
     }
 
     <R> CompletableFuture<R> any(List<String> replicas, Question<R> question) {
+        return any(replicas, loop.random().nextInt(replicas.size()), question);
+    }
+
+    /** Calls with the same {@code turn} start with the same replica, unless it is in doubt. */
+    <R> CompletableFuture<R> any(List<String> replicas, int turn, Question<R> question) {
         List<String> order = new ArrayList<>(replicas);
-        Collections.rotate(order, loop.random().nextInt(order.size()));
+        Collections.rotate(order, turn);
         Map<String, Boolean> doubts = new HashMap<>();
         order.forEach(name -> doubts.put(name, isDoubtful(name)));
         order.sort(Comparator.comparing(doubts::get));

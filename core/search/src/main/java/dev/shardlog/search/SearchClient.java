@@ -14,16 +14,13 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.search.Searching.View;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,16 +35,13 @@ public final class SearchClient {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
     private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
 
-    /** A state of the metadata, and whether it is known to reflect all that happened before the request. */
-    private record View(ClusterState state, boolean confirmed) {}
-
     private final Loop loop;
     private final Metadata metadata;
     private final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
     private final Mappings mappings = new Mappings();
     private final Replicas getters;
-    private final Replicas searchers;
-    private final Map<List<String>, List<Partition>> partitionsByReplicas = new LinkedHashMap<>();
+    private final Scatter scatter;
+    private final Searching searching;
 
     /** @param tails {@code LogReader::tails} */
     public SearchClient(
@@ -59,7 +53,8 @@ public final class SearchClient {
         this.metadata = metadata;
         this.tails = tails;
         this.getters = new Replicas(loop, network, metadata);
-        this.searchers = new Replicas(loop, network, metadata);
+        this.scatter = new Scatter(loop, network, metadata);
+        this.searching = new Searching(loop, mappings, scatter, () -> begin().thenCompose(ready -> view()));
     }
 
     /** {@code PUT /INDEX}. */
@@ -136,7 +131,7 @@ public final class SearchClient {
                 .thenCompose(state ->
                         tailsOf(state.shards().stream().map(Shard::number).toList()))
                 .thenCompose(found -> persist(() -> Refreshes.raise(metadata, found)))
-                .thenCompose(state -> scatter(state, SearchRequest.counting(index, new Query.None())))
+                .thenCompose(scatter::touch)
                 // Only now is an index that those writes created sure to be in the metadata.
                 .thenCompose(searchable -> persist(metadata::sync))
                 .thenApply(state -> {
@@ -147,55 +142,9 @@ public final class SearchClient {
                 });
     }
 
-    /** {@code POST /INDEX/_count}. */
-    public CompletableFuture<Reply> count(String index, byte[] request) {
-        return query(
-                index,
-                mapping -> SearchRequest.parseCount(mapping, Json.read(request)),
-                (parsed, parts) -> Json.object().put("count", SearchRequest.total(parts)));
-    }
-
-    /** {@code POST /INDEX/_search}. */
-    public CompletableFuture<Reply> search(String index, byte[] request) {
-        long startNs = loop.nowNs();
-        return query(
-                index,
-                mapping -> SearchRequest.parseSearch(mapping, Json.read(request)),
-                (parsed, parts) -> Json.object()
-                        .put("took", TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))
-                        .put("timed_out", false)
-                        .set("hits", parsed.merge(parts)));
-    }
-
-    private CompletableFuture<Reply> query(
-            String index,
-            Function<Mapping, SearchRequest> parse,
-            BiFunction<SearchRequest, List<Messages.Hits>, ObjectNode> merge) {
-        return begin(index).thenCompose(ready -> view()).thenCompose(view -> {
-            SearchRequest request = parse.apply(mappingOf(view.state(), index));
-            return scatter(view.state(), request).thenApply(parts -> {
-                ObjectNode json = merge.apply(request, parts);
-                putShards(json, view.state()).put("skipped", 0);
-                return Json.reply(200, view.confirmed() ? json : json.put("unconfirmed", true));
-            });
-        });
-    }
-
-    private CompletableFuture<List<Messages.Hits>> scatter(ClusterState state, SearchRequest request) {
-        long[] floors = Refreshes.floors(state);
-        List<CompletableFuture<Messages.Hits>> parts = new ArrayList<>();
-        partitionsByReplicas.forEach((replicas, partitions) -> {
-            List<Messages.Target> targets = partitions.stream()
-                    .map(partition -> new Messages.Target(
-                            partition.id(),
-                            partition.shards().stream()
-                                    .mapToLong(shard -> floors[shard])
-                                    .toArray()))
-                    .toList();
-            parts.add(
-                    searchers.any(replicas, again -> new Messages.SearchPartitions(targets, request.search(), again)));
-        });
-        return Futures.all(parts);
+    /** {@code _search} and {@code _count}. */
+    public Searching searching() {
+        return searching;
     }
 
     /** Has every replica of a shard hash its documents at one position, at or past the shard's present tail. */
@@ -245,13 +194,7 @@ public final class SearchClient {
         if (state.version() == 0) {
             return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
         }
-        if (partitionsByReplicas.isEmpty()) {
-            Partition.all(state)
-                    .forEach(partition -> partitionsByReplicas
-                            .computeIfAbsent(partition.replicas(), replicas -> new ArrayList<>())
-                            .add(partition));
-        }
-        return partitionsByReplicas.isEmpty()
+        return state.shard(0).replicas().isEmpty()
                 ? failedFuture(Failure.invalid("this cluster has no indexers, so it has no documents or search"))
                 : completedFuture(state);
     }
@@ -290,7 +233,7 @@ public final class SearchClient {
         throw failure.kind() == Failure.Kind.CONFLICT ? Failure.retryable(failure.getMessage()) : failure;
     }
 
-    private static ObjectNode putShards(ObjectNode json, ClusterState state) {
+    static ObjectNode putShards(ObjectNode json, ClusterState state) {
         int shards = state.shards().size();
         return json.putObject("_shards")
                 .put("total", shards)

@@ -5,80 +5,158 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.runtime.Failure;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
 
-/** A parsed {@code _search} or {@code _count}, which also merges the indexers' answers into its reply. */
-record SearchRequest(Messages.Search search, int from, boolean withTotal) {
+/**
+ * A parsed {@code _search}, which also merges the indexers' answers into its reply.
+ *
+ * @param names of the indexes, in the order of the search's scopes
+ */
+record SearchRequest(
+        Search search, List<String> names, int from, boolean withTotal, boolean withVersion, boolean withSeqNo) {
+    static final int MAX_BYTES = 4 << 20;
+
     private static final int MAX_WINDOW = 10_000;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;
 
-    static SearchRequest parseSearch(Mapping mapping, JsonNode json) {
-        Json.allow("search", json, "query", "from", "size", "_source", "track_total_hits");
+    private record Named(String index, Messages.Hit hit) {}
+
+    static SearchRequest parse(List<Mapping> mappings, JsonNode json) {
+        Json.allow(
+                "search",
+                json,
+                "query",
+                "post_filter",
+                "from",
+                "size",
+                "sort",
+                "search_after",
+                "_source",
+                "track_total_hits",
+                "track_scores",
+                "version",
+                "seq_no_primary_term",
+                "aggs",
+                "aggregations");
         int from = Json.count(json, "from", 0);
         int size = Json.count(json, "size", 10);
         if ((long) from + size > MAX_WINDOW) {
             throw Failure.invalid("[from] + [size] is " + ((long) from + size) + "; the limit is " + MAX_WINDOW);
         }
-        if (json.has("_source") && !json.get("_source").isBoolean()) {
-            throw Failure.invalid("[_source] filters are not supported; use true or false");
-        }
         JsonNode track = json.path("track_total_hits");
         int countUpTo = track.isBoolean()
                 ? (track.booleanValue() ? Integer.MAX_VALUE : 0)
                 : Json.count(json, "track_total_hits", DEFAULT_COUNT_UP_TO);
-        Messages.Search search = new Messages.Search(
-                mapping.index(),
-                QueryParser.parse(mapping, json),
+        List<SortOrder> sort = SortOrder.parse(mappings, json.path("sort"));
+        AggregationParser parser = new AggregationParser(mappings);
+        List<Aggregation> aggregations = parser.parseWithin(json, 0);
+        Search search = new Search(
+                scopes(mappings, json, parser.filters()),
+                sort,
+                json.has("search_after") ? after(sort, json.get("search_after"), from) : List.of(),
                 size == 0 ? 0 : from + size,
                 countUpTo,
-                Json.flag(json, "_source", true));
-        return new SearchRequest(search, from, !track.isBoolean() || track.booleanValue());
+                Json.flag(json, "track_scores", false),
+                SourceFilter.parse(json.path("_source")),
+                aggregations,
+                false);
+        return new SearchRequest(
+                search,
+                mappings.stream().map(Mapping::name).toList(),
+                from,
+                !track.isBoolean() || track.booleanValue(),
+                Json.flag(json, "version", false),
+                Json.flag(json, "seq_no_primary_term", false));
     }
 
-    static SearchRequest parseCount(Mapping mapping, JsonNode json) {
+    static Search parseCount(List<Mapping> mappings, JsonNode json) {
         Json.allow("count", json, "query");
-        return counting(mapping.index(), QueryParser.parse(mapping, json));
+        return Search.counting(scopes(mappings, json, List.of()));
     }
 
-    static SearchRequest counting(String index, Query query) {
-        return new SearchRequest(new Messages.Search(index, query, 0, Integer.MAX_VALUE, false), 0, true);
+    private static List<Search.Scope> scopes(List<Mapping> mappings, JsonNode json, List<JsonNode> filters) {
+        return mappings.stream()
+                .map(mapping -> {
+                    QueryParser parser = new QueryParser(mapping);
+                    return new Search.Scope(
+                            mapping.index(),
+                            json.has("query") ? parser.parse(json.get("query")) : new Query.All(),
+                            json.has("post_filter") ? parser.parse(json.get("post_filter")) : null,
+                            filters.stream().map(parser::parse).toList());
+                })
+                .toList();
     }
 
-    static long total(List<Messages.Hits> parts) {
-        return parts.stream().mapToLong(Messages.Hits::total).sum();
+    private static List<Key> after(List<SortOrder> sort, JsonNode values, int from) {
+        if (sort.isEmpty() || !values.isArray() || values.size() != sort.size() || from > 0) {
+            throw Failure.invalid(
+                    "[search_after] needs a [sort] by more than the score, a value for each of its levels, and no [from]");
+        }
+        return IntStream.range(0, sort.size())
+                .mapToObj(level -> sort.get(level).parseAfter(values.get(level)))
+                .toList();
     }
 
-    /** The {@code hits} of the reply. */
-    ObjectNode merge(List<Messages.Hits> parts) {
+    static long total(List<Messages.Part> parts) {
+        return parts.stream().mapToLong(Messages.Part::total).sum();
+    }
+
+    /** The {@code hits} of the reply. Ties keep the order of the parts, so pages of an unchanged index fit together. */
+    ObjectNode hits(List<Messages.Part> parts) {
         ObjectNode hits = Json.object();
         if (withTotal) {
-            boolean exact = total(parts) <= search.countUpTo() && parts.stream().allMatch(Messages.Hits::exact);
+            boolean exact = total(parts) <= search.countUpTo() && parts.stream().allMatch(Messages.Part::exact);
             hits.putObject("total")
                     .put("value", Math.min(total(parts), search.countUpTo()))
                     .put("relation", exact ? "eq" : "gte");
         }
-        List<Messages.Hit> best = parts.stream()
-                .flatMap(part -> part.best().stream())
-                .sorted(Comparator.comparingDouble(Messages.Hit::score).reversed())
+        List<Named> best = parts.stream()
+                .flatMap(part -> part.best().stream().map(hit -> new Named(names.get(part.scope()), hit)))
+                .sorted(Comparator.comparing(Named::hit, this::compare))
                 .limit(search.top())
                 .toList();
+        boolean bestFirst = search.sort().isEmpty() || search.sort().getFirst().isBestFirst();
         hits.put(
                 "max_score",
-                best.isEmpty() ? null : Float.valueOf(best.getFirst().score()));
+                bestFirst && !best.isEmpty()
+                        ? Float.valueOf(best.getFirst().hit().score())
+                        : null);
         ArrayNode page = hits.putArray("hits");
-        for (Messages.Hit hit : best.subList(Math.min(from, best.size()), best.size())) {
-            ObjectNode json = page.addObject()
-                    .put("_index", search.index())
-                    .put("_id", hit.document().id())
-                    .put("_score", hit.score());
-            if (search.withSource()) {
-                putSource(json, hit.document());
-            }
-        }
+        best.stream().skip(from).forEach(named -> write(page.addObject().put("_index", named.index()), named.hit()));
         return hits;
+    }
+
+    private int compare(Messages.Hit one, Messages.Hit other) {
+        int order = search.sort().isEmpty() ? Float.compare(other.score(), one.score()) : 0;
+        for (int level = 0; order == 0 && level < search.sort().size(); level++) {
+            order = search.sort()
+                    .get(level)
+                    .compare(one.sort().get(level), other.sort().get(level));
+        }
+        return order;
+    }
+
+    private void write(ObjectNode json, Messages.Hit hit) {
+        Document document = hit.document();
+        json.put("_id", document.id());
+        if (withVersion) {
+            json.put("_version", document.version());
+        }
+        if (withSeqNo) {
+            json.put("_seq_no", document.seqNo()).put("_primary_term", 1);
+        }
+        json.put("_score", search.scored() ? Float.valueOf(hit.score()) : null);
+        if (search.source() != null) {
+            putSource(json, document);
+        }
+        for (int level = 0; level < search.sort().size(); level++) {
+            json.withArrayProperty("sort")
+                    .add(search.sort().get(level).render(hit.sort().get(level)));
+        }
     }
 
     static void putSource(ObjectNode json, Document document) {

@@ -76,7 +76,8 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
 
     /** A member's name may hold dots, so a pattern may name an object that is only implied. */
     private static boolean covers(List<String> patterns, String path) {
-        return patterns.stream().anyMatch(pattern -> Glob.matches(pattern, path) || Glob.matches(pattern + ".*", path));
+        return patterns.stream()
+                .anyMatch(pattern -> Names.matches(pattern, path) || Names.matches(pattern + ".*", path));
     }
 
     private static boolean reachesInto(String pattern, String path) {

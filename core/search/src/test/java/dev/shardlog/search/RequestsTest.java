@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Failure;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 class RequestsTest {
     private static final Mapping MAPPING = new Mapping("shop", 1, MappingJson.parse(json("""
             {"mappings": {"properties": {"n": {"type": "long"}, "d": {"type": "date"}, "t": {"type": "text"},
-              "filler": {"type": "keyword", "index": false}}}}""")));
+              "filler": {"type": "text", "index": false}}}}""")));
 
     private static JsonNode json(String text) {
         return Json.read(text.getBytes(UTF_8));
@@ -24,7 +25,7 @@ class RequestsTest {
     @CsvSource(delimiter = '|', textBlock = """
             {"suggest": {}}                                             | [suggest] is not supported in [search]
             {"query": {"wildcard": {"t": "a*"}}}                        | query [wildcard] is not supported
-            {"query": {"match": {"t": {"query": "a", "lenient": true}}}} | [lenient] is not supported in [match]
+            {"query": {"match": {"t": {"query": "a", "_name": "x"}}}} | [_name] is not supported in [match]
             {"query": {"match": {"t": "a", "n": 1}}}                    | exactly one member
             {"query": {"match": {"t": null}}}                           | [query] must be a string
             {"query": {"term": {"filler": "a"}}}                        | [filler] since it is not indexed
@@ -40,7 +41,7 @@ class RequestsTest {
             []                                                          | must be an object
             """)
     void aBadSearchIsRefusedByName(String request, String cause) {
-        assertThatThrownBy(() -> SearchRequest.parseSearch(MAPPING, json(request)))
+        assertThatThrownBy(() -> SearchRequest.parse(List.of(MAPPING), json(request)))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining(cause);
     }
@@ -69,8 +70,8 @@ class RequestsTest {
             d | {"gt": "1970-01-01T01:00+01:00", "lt": 99000} | 60000         | 98999
             """)
     void rangesRoundInward(String path, String range, long from, long to) {
-        assertThat(QueryParser.parse(MAPPING, json("{\"query\":{\"range\":{\"" + path + "\":" + range + "}}}")))
-                .isEqualTo(new Query.NumberRange(path, from, to, true));
+        assertThat(new QueryParser(MAPPING).parse(json("{\"range\":{\"" + path + "\":" + range + "}}")))
+                .isEqualTo(new Query.NumberRange(path, Query.Access.BOTH, from, to));
     }
 
     @Test

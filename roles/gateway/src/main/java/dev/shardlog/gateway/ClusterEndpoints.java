@@ -10,6 +10,7 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster's health and its nodes. */

@@ -14,6 +14,7 @@ import dev.shardlog.cluster.Subscription;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -12,6 +12,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Offload;
 import dev.shardlog.search.SearchClient;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -80,8 +81,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("GET /{index}/_doc/{id}", documents::get);
         routes.addWithBody("GET,POST /{index}/_mget", documents::getMany);
         routes.add("GET,POST /{index}/_refresh", documents::refresh);
-        routes.addWithBody("GET,POST /{index}/_count", documents::count);
-        routes.addWithBody("GET,POST /{index}/_search", documents::search);
+        new QueryEndpoints(loop, search.searching(), offload).addTo(routes);
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;

@@ -11,6 +11,7 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;

@@ -59,8 +59,8 @@ final class RouteTable {
         add(route, endpoint, List.of(parameters), false);
     }
 
-    void addWithBody(String route, Endpoint endpoint) {
-        add(route, endpoint, List.of(), true);
+    void addWithBody(String route, Endpoint endpoint, String... parameters) {
+        add(route, endpoint, List.of(parameters), true);
     }
 
     private void add(String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {

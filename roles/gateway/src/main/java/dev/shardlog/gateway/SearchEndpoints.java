@@ -62,14 +62,6 @@ final class SearchEndpoints {
         return onIndex(indexers().refresh(call.index()));
     }
 
-    CompletableFuture<Reply> count(ApiCall call) {
-        return onIndex(indexers().count(call.index(), call.body()));
-    }
-
-    CompletableFuture<Reply> search(ApiCall call) {
-        return onIndex(indexers().search(call.index(), call.body()));
-    }
-
     CompletableFuture<Reply> digest(ApiCall call) {
         int shard = Surveyor.known(metadata).shard(call.shard()).number();
         return indexers().digest(shard).thenApply(reply -> Replies.json(reply.status(), reply.json()));

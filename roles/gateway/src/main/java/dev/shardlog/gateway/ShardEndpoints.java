@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Offload;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

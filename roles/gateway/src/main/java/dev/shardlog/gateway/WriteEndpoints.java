@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

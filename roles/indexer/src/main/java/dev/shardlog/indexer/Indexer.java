@@ -55,7 +55,14 @@ public final class Indexer {
         network.serve(
                 Messages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));
-        network.serve(Messages.SearchPartitions.class, this::search);
+        network.serve(
+                Messages.SurveyPartitions.class,
+                survey -> searchable(survey.targets(), survey.evenIfLagging())
+                        .thenCompose(replicas -> searches.survey(replicas, survey.search())));
+        network.serve(
+                Messages.SearchPartitions.class,
+                search -> searchable(search.targets(), search.evenIfLagging())
+                        .thenCompose(replicas -> searches.search(replicas, search.search(), search.statistics())));
         network.serve(Messages.GetOutcomes.class, this::outcomes);
         network.serve(
                 Messages.HoldShard.class,
@@ -117,15 +124,15 @@ public final class Indexer {
         return Partition.all(state).size() * Math.min(indexers, state.settings().replicas()) / indexers;
     }
 
-    private CompletableFuture<Messages.Hits> search(Messages.SearchPartitions request) {
-        List<Replica> replicas = request.targets().stream()
-                .map(target -> holding(target.partition()).searchable(request.evenIfLagging()))
+    private CompletableFuture<List<Replica>> searchable(List<Messages.Target> targets, boolean evenIfLagging) {
+        List<Replica> replicas = targets.stream()
+                .map(target -> holding(target.partition()).searchable(evenIfLagging))
                 .toList();
         return Futures.all(IntStream.range(0, replicas.size())
-                        .mapToObj(i -> replicas.get(i)
-                                .awaitSearchable(request.targets().get(i).floors()))
+                        .mapToObj(i ->
+                                replicas.get(i).awaitSearchable(targets.get(i).floors()))
                         .toList())
-                .thenCompose(reached -> searches.run(replicas, request.search()));
+                .thenApply(reached -> replicas);
     }
 
     private CompletableFuture<Messages.Outcomes> outcomes(Messages.GetOutcomes request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.search.Reply;
+import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +42,7 @@ class FreshnessTest {
         rig.nodes.get("indexer-2").resume();
 
         Wires.Rule asked = rig.world.wires().hold(message -> message.to().equals("indexer-2"));
-        CompletableFuture<Reply> count = rig.client.count("shop", new byte[0]);
+        CompletableFuture<Reply> count = rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]);
         rig.world.runUntil(Duration.ofSeconds(1), "the sleeper to be asked", () -> asked.hits() > 0);
         asked.lift();
         rig.world.runFor(Duration.ofSeconds(5));

@@ -17,6 +17,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.search.Reply;
 import dev.shardlog.search.SearchClient;
+import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
@@ -158,11 +159,12 @@ final class Rig {
     }
 
     JsonNode search(String index, String request) {
-        return await(client.search(index, request.getBytes(UTF_8)));
+        return await(client.searching().search(index, SearchParameters.NONE, request.getBytes(UTF_8)));
     }
 
     long count(String index, String query) {
-        return await(client.count(index, ("{\"query\":" + query + "}").getBytes(UTF_8)))
+        return await(client.searching()
+                        .count(index, SearchParameters.NONE, ("{\"query\":" + query + "}").getBytes(UTF_8)))
                 .get("count")
                 .longValue();
     }

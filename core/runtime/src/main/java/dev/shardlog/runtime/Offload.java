@@ -1,35 +1,33 @@
-package dev.shardlog.gateway;
+package dev.shardlog.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Worker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Parses and renders off the loop when the work is big enough to be worth two hops between threads. */
-final class Offload {
+public final class Offload {
     private static final int INLINE_BYTES = 16 << 10;
     private static final int LANES = 4;
 
     private final List<Worker> lanes;
     private final int[] queued = new int[LANES];
 
-    Offload(Loop loop) {
+    public Offload(Loop loop) {
         this.lanes = IntStream.range(0, LANES)
-                .mapToObj(lane -> loop.worker("http-" + lane))
+                .mapToObj(lane -> loop.worker("offload-" + lane))
                 .toList();
     }
 
     /** Completes on the loop. A task handles about {@code bytes} bytes, and must not touch the loop's state. */
-    <T> CompletableFuture<T> run(long bytes, Supplier<T> task) {
+    public <T> CompletableFuture<T> run(long bytes, Supplier<T> task) {
         return bytes <= INLINE_BYTES ? attempt(task) : run(task);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
-    <T> CompletableFuture<T> run(Supplier<T> task) {
+    public <T> CompletableFuture<T> run(Supplier<T> task) {
         int lane = IntStream.range(0, LANES).reduce(0, (best, next) -> queued[next] < queued[best] ? next : best);
         queued[lane]++;
         return lanes.get(lane).run(() -> attempt(task)).thenCompose(outcome -> {
