@@ -8,6 +8,7 @@ import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -113,6 +114,21 @@ public final class HttpApi implements AutoCloseable {
     /** Declares that a node which is down, and its disk, will never answer again. */
     public CompletableFuture<Done> declareLost(String node) {
         return done("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null);
+    }
+
+    public CompletableFuture<TokenList> tokens() {
+        return json("GET", "/_tokens", null, TokenList.class);
+    }
+
+    /** If its outcome is unknown, revoke the name and create it again: the cluster tells a token only once. */
+    public CompletableFuture<TokenList.Created> createToken(String name, List<Principal.Right> rights) {
+        byte[] body = ApiJson.encode(new TokenList.Grant(rights));
+        return send(new Call("PUT", "/_tokens/" + escape(name), body, JSON, TIMEOUT, false))
+                .thenApply(answer -> ApiJson.decode(answer, TokenList.Created.class));
+    }
+
+    public CompletableFuture<Done> revokeToken(String name) {
+        return done("DELETE", "/_tokens/" + escape(name), null);
     }
 
     public CompletableFuture<ConsumerList> consumers() {

@@ -3,14 +3,18 @@ package dev.shardlog.host;
 import dev.shardlog.host.Frames.Frame;
 import dev.shardlog.host.Handshake.Challenge;
 import dev.shardlog.host.Handshake.Response;
+import dev.shardlog.host.Handshake.Welcome;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
 import dev.shardlog.runtime.Request;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,16 +34,24 @@ final class Caller extends Connection {
 
     private final EventLoop loop;
     private final Handshake handshake;
+    private final Clients clients;
+    private @Nullable Principal client;
     private final Challenge challenge;
     private final Map<String, Service<?, ?>> services;
     private final Backlog.Share backlog;
     private final Queue<ByteBuf> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
 
-    Caller(EventLoop loop, Handshake handshake, Map<String, Service<?, ?>> services, Backlog.Share backlog) {
+    Caller(
+            EventLoop loop,
+            Handshake handshake,
+            Clients clients,
+            Map<String, Service<?, ?>> services,
+            Backlog.Share backlog) {
         super(loop);
         this.loop = loop;
         this.handshake = handshake;
+        this.clients = clients;
         this.challenge = handshake.challenge();
         this.services = services;
         this.backlog = backlog;
@@ -71,6 +83,7 @@ final class Caller extends Connection {
 
     @Override
     void closed(Failure why) {
+        clients.left(this);
         if (standing != Standing.STRANGER && why.kind() == Failure.Kind.INVALID) {
             LOG.warn("closed the connection from {}, which sent {}", channel().remoteAddress(), why.getMessage());
         }
@@ -88,7 +101,9 @@ final class Caller extends Connection {
             if (response.node() && Tls.isAnonymous(channel())) {
                 throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
             }
-            send(Frames.encode(Frames.HANDSHAKE, 0, handshake.admit(challenge, response)));
+            client = response.node() ? null : clients.admit(this, response.token());
+            send(Frames.encode(
+                    Frames.HANDSHAKE, 0, response.node() ? handshake.admitNode(challenge, response) : Welcome.CLIENT));
         } catch (Failure denied) {
             send(Frames.failure(0, denied));
             throw denied;
@@ -103,6 +118,12 @@ final class Caller extends Connection {
         }
         long call = frame.call();
         Q request = service.type().cast(frame.body(service.type()));
+        if (client != null
+                && request instanceof Request.FromClient asked
+                && asked.writes()
+                && !client.may(Right.WRITE)) {
+            throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
+        }
         loop.when(
                 service.handler().answer(request, part -> reply(Frames.PART, call, part)),
                 answer -> reply(Frames.ANSWER, call, answer),

@@ -3,6 +3,7 @@ package dev.shardlog.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.security.MessageDigest;
 
 /** What a process proves when it connects, and asks of those that connect to it. */
@@ -30,7 +31,7 @@ public final class Credentials {
         return new Credentials(clusterId, secret, token, Tls.OFF);
     }
 
-    /** A client proves the token, to whichever cluster knows it. */
+    /** A client shows its token. */
     public static Credentials client(String token) {
         return new Credentials("", "", token, Tls.OFF);
     }
@@ -44,9 +45,12 @@ public final class Credentials {
         return tls;
     }
 
-    /** Compares in constant time. */
-    public boolean isToken(String offered) {
-        return MessageDigest.isEqual(offered.getBytes(UTF_8), key(false));
+    /** Knows only the cluster's own token. */
+    Principal identify(String offered) {
+        if (!MessageDigest.isEqual(offered.getBytes(UTF_8), token.getBytes(UTF_8))) {
+            throw new Failure(Failure.Kind.DENIED, "the token is wrong");
+        }
+        return Principal.CLUSTER;
     }
 
     public String clusterId() {
@@ -57,7 +61,11 @@ public final class Credentials {
         return !secret.isEmpty();
     }
 
-    byte[] key(boolean ofNodes) {
-        return (ofNodes ? secret : token).getBytes(UTF_8);
+    String token() {
+        return token;
+    }
+
+    byte[] key() {
+        return secret.getBytes(UTF_8);
     }
 }

@@ -10,8 +10,9 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Opens a connection. Each end proves that it holds the key without sending it, by an HMAC over the cluster's id and
- * a fresh number from each end.
+ * Opens a connection. Between nodes, each end proves that it holds the secret without sending it, by an HMAC over the
+ * cluster's id and a fresh number from each end. A client sends its token, as it does over HTTP, because nodes keep only
+ * a hash of it; TLS has told it whom it is talking to.
  *
  * <pre>
  * listener → dialer   Challenge
@@ -26,9 +27,16 @@ final class Handshake {
 
     record Challenge(String clusterId, byte[] nonce) {}
 
-    record Response(boolean node, byte[] nonce, byte[] proof) {}
+    /** A client's proof is its token. */
+    record Response(boolean node, byte[] nonce, byte[] proof) {
+        String token() {
+            return new String(proof, UTF_8);
+        }
+    }
 
-    record Welcome(byte[] proof) {}
+    record Welcome(byte[] proof) {
+        static final Welcome CLIENT = new Welcome(new byte[0]);
+    }
 
     private final Credentials credentials;
 
@@ -41,34 +49,37 @@ final class Handshake {
     }
 
     Response respond(Challenge challenge) {
-        boolean node = credentials.isNode();
-        if (node && !challenge.clusterId().equals(credentials.clusterId())) {
+        if (!credentials.isNode()) {
+            return new Response(false, new byte[0], credentials.token().getBytes(UTF_8));
+        }
+        if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");
         }
         byte[] nonce = nonce();
-        return new Response(node, nonce, proof("dialer", node, challenge, nonce));
+        return new Response(true, nonce, proof("dialer", challenge, nonce));
     }
 
-    Welcome admit(Challenge challenge, Response response) {
-        if (!MessageDigest.isEqual(response.proof(), proof("dialer", response.node(), challenge, response.nonce()))) {
-            throw denied(response.node() ? "the nodes' secret is wrong" : "the token is wrong");
+    Welcome admitNode(Challenge challenge, Response response) {
+        if (!MessageDigest.isEqual(response.proof(), proof("dialer", challenge, response.nonce()))) {
+            throw denied("the nodes' secret is wrong");
         }
-        return new Welcome(proof("listener", response.node(), challenge, response.nonce()));
+        return new Welcome(proof("listener", challenge, response.nonce()));
     }
 
     void verify(Challenge challenge, Response response, Welcome welcome) {
-        if (!MessageDigest.isEqual(welcome.proof(), proof("listener", response.node(), challenge, response.nonce()))) {
+        if (response.node()
+                && !MessageDigest.isEqual(welcome.proof(), proof("listener", challenge, response.nonce()))) {
             throw denied("it does not hold this cluster's key");
         }
     }
 
-    private byte[] proof(String speaker, boolean node, Challenge challenge, byte[] dialerNonce) {
+    private byte[] proof(String speaker, Challenge challenge, byte[] dialerNonce) {
         if (challenge.nonce().length != NONCE_BYTES || dialerNonce.length != NONCE_BYTES) {
             throw Failure.invalid("a nonce of the wrong size");
         }
         try {
             Mac mac = Mac.getInstance(HMAC);
-            mac.init(new SecretKeySpec(credentials.key(node), HMAC));
+            mac.init(new SecretKeySpec(credentials.key(), HMAC));
             mac.update(challenge.nonce());
             mac.update(dialerNonce);
             return mac.doFinal((speaker + " of " + challenge.clusterId()).getBytes(UTF_8));

@@ -21,12 +21,14 @@ import java.util.function.Consumer;
 public final class SocketNetwork implements Network {
     private final EventLoop loop;
     private final Peer.Dialer dialer;
+    private final Clients clients;
     private final Map<Address, Peer> peers = new HashMap<>();
     private final Map<String, Caller.Service<?, ?>> services = new ConcurrentHashMap<>();
 
     /** Until {@link #listen} it only makes calls. */
     public SocketNetwork(EventLoop loop, Credentials credentials) {
         this.loop = loop;
+        this.clients = new Clients(credentials::identify);
         this.dialer = new Peer.Dialer(
                 loop,
                 credentials.tls(),
@@ -47,8 +49,20 @@ public final class SocketNetwork implements Network {
                 address,
                 dialer.tls()::acceptBinary,
                 () -> List.of(new Caller(
-                        loop, dialer.handshake(), services, dialer.backlog().share()))));
+                        loop,
+                        dialer.handshake(),
+                        clients,
+                        services,
+                        dialer.backlog().share()))));
         return new Address(address.host(), port);
+    }
+
+    /**
+     * Judges clients by these tokens from now on, in place of the cluster's token alone, and ends each connection whose
+     * token they do not know. Call it on the loop, and again whenever they may have changed.
+     */
+    public void admitOnly(Tokens tokens) {
+        clients.judgeBy(tokens);
     }
 
     @Override

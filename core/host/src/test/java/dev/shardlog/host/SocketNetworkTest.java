@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Failure.Kind;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -156,6 +157,26 @@ class SocketNetworkTest {
                 .isEqualTo(Kind.DENIED);
         assertThat(outcome(new End(Credentials.client("wrong")).call(address, new Echo(new byte[1]))))
                 .isEqualTo(Kind.DENIED);
+    }
+
+    @Test
+    void aClientWritesOnlyWithTheRightAndUntilItsTokenIsRevoked() {
+        server.loop.execute(() ->
+                server.network.admitOnly(token -> new Principal(token, List.of(Principal.Right.labelled(token)))));
+        Echo echo = new Echo(new byte[1]);
+        assertThatThrownBy(new End(Credentials.client("read")).call(address, echo)::join)
+                .hasMessageContaining("lacks the right 'write'");
+        End client = new End(Credentials.client("write"));
+        assertThat(outcome(client.call(address, echo))).isNull();
+
+        server.network.serve(Echo.class, held -> {
+            server.network.admitOnly(token -> {
+                throw new Failure(Kind.DENIED, "revoked");
+            });
+            return new CompletableFuture<>();
+        });
+        assertThatThrownBy(client.call(address, echo)::join).hasMessageContaining("the connection closed");
+        assertThat(outcome(client.call(address, echo))).isEqualTo(Kind.DENIED);
     }
 
     @Test

@@ -14,7 +14,12 @@ import java.util.List;
  */
 public record Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
     /** Asks a writer for its routes. */
-    public record Lookup() implements Request<Routes>, Request.FromClient {}
+    public record Lookup() implements Request<Routes>, Request.FromClient {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+    }
 
     public int shards() {
         return owners.length;

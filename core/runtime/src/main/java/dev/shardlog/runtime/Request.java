@@ -7,5 +7,10 @@ package dev.shardlog.runtime;
 @SuppressWarnings("UnusedTypeParameter") // Network and Wire read it.
 public interface Request<R> {
     /** Marks the requests that a client's token allows. All others need the nodes' secret. */
-    interface FromClient {}
+    interface FromClient {
+        /** Whether the token needs the right to write. */
+        default boolean writes() {
+            return true;
+        }
+    }
 }

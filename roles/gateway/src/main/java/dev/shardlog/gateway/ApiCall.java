@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A request that has found its route. Each accessor refuses a value that is not of its type. */
-record ApiCall(Map<String, String> variables, Map<String, String> query, String accept, byte[] body) {
+record ApiCall(Principal caller, Map<String, String> variables, Map<String, String> query, String accept, byte[] body) {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
 
     /** The part of the path that the route calls {@code {name}}. */

@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
 import dev.shardlog.search.SearchClient;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +26,7 @@ public final class Gateway implements HttpServer.Handler {
     /** The server keeps a body until it is answered, so these limits are also the gateway's admission control. */
     public static final HttpServer.Limits LIMITS = HttpServer.Limits.forBodiesOf(Limits.REQUEST_BYTES);
 
-    private final TokenCheck token;
+    private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
     private final RouteTable routes = new RouteTable();
@@ -44,7 +45,7 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
-        this.token = new TokenCheck(token);
+        this.tokens = new TokenBook(token, metadata);
         this.offload = new Offload(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.metrics = new Metrics(loop, surveyor, offload);
@@ -61,6 +62,11 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("GET /_cluster/health", nodes::health);
         routes.add("GET /_cluster/status", nodes::status);
         routes.add("POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
+
+        TokenEndpoints named = new TokenEndpoints(metadata, surveyor);
+        routes.add("GET /_tokens", named::list);
+        routes.addWithBody("PUT /_tokens/{name}", named::create);
+        routes.add("DELETE /_tokens/{name}", named::revoke);
 
         routes.add("GET /_log/routes", shards::routes);
         routes.add("GET /_log/shards", shards::list, "tails");
@@ -86,17 +92,30 @@ public final class Gateway implements HttpServer.Handler {
 
     @Override
     public @Nullable Reply screen(HttpRequest head) {
-        if (token.accepts(head.headers().get("Authorization"))) {
+        try {
+            tokens.identify(Authorization.token(head.headers()));
             return null;
+        } catch (Failure refused) {
+            return turnAway(refused);
         }
-        Failure denied = new Failure(Failure.Kind.DENIED, "send the cluster's token as 'Authorization: Bearer TOKEN'");
-        metrics.start("unauthorized").accept(401);
-        return Replies.withHeader(Replies.error(denied), "WWW-Authenticate", "Basic realm=\"shardlog\", Bearer");
+    }
+
+    private Reply turnAway(Failure refused) {
+        Reply reply = Replies.error(refused);
+        metrics.start("unauthorized").accept(reply.status());
+        return Replies.withHeader(reply, "WWW-Authenticate", "Basic realm=\"shardlog\", Bearer");
     }
 
     @Override
     public CompletableFuture<Reply> answer(HttpServer.Call request) {
-        RouteTable.Match match = routes.match(request);
+        Principal caller;
+        try {
+            // Asked again, since the token may have been revoked while the body arrived.
+            caller = tokens.identify(Authorization.token(request.headers()));
+        } catch (Failure refused) {
+            return completedFuture(turnAway(refused));
+        }
+        RouteTable.Match match = routes.match(request, caller);
         IntConsumer finished = metrics.start(match.route());
         return completedFuture(match)
                 .thenCompose(matched -> matched.answer().get())

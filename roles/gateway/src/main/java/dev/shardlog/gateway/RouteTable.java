@@ -6,6 +6,8 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,7 @@ final class RouteTable {
     }
 
     private final List<Route> routes = new ArrayList<>();
+    private final Map<String, List<Right>> rights = new TreeMap<>();
 
     /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
     void add(String route, Endpoint endpoint, String... parameters) {
@@ -69,7 +72,7 @@ final class RouteTable {
         routes.add(new Route(methods, words[1], Target.parse(words[1]).path(), parameters, takesBody, endpoint));
     }
 
-    Match match(HttpServer.Call request) {
+    Match match(HttpServer.Call request, Principal caller) {
         Target target;
         try {
             target = Target.parse(request.uri());
@@ -82,7 +85,14 @@ final class RouteTable {
         for (Route route : routes) {
             if (route.fits(target.path())) {
                 if (route.methods().contains(method)) {
-                    return new Match(method + " " + route.path(), pretty, () -> call(route, target, request));
+                    String name = method + " " + route.path();
+                    List<Right> anyOf = rights.computeIfAbsent(name, Rights::anyOf);
+                    return new Match(
+                            name,
+                            pretty,
+                            () -> anyOf.stream().anyMatch(caller::may)
+                                    ? call(route, target, request, caller)
+                                    : Rights.forbidden(caller.lacks(anyOf.getFirst())));
                 }
                 allowed.addAll(route.methods());
             }
@@ -100,7 +110,8 @@ final class RouteTable {
         return new Match("unsupported", pretty, () -> completedFuture(reply));
     }
 
-    private static CompletableFuture<Reply> call(Route route, Target target, HttpServer.Call request) {
+    private static CompletableFuture<Reply> call(
+            Route route, Target target, HttpServer.Call request, Principal caller) {
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY) && !route.parameters().contains(parameter)) {
                 throw Failure.invalid("the parameter '" + parameter + "' is not supported on " + route.path()
@@ -121,6 +132,6 @@ final class RouteTable {
             variables.put(route.parts().get(i), target.path().get(i));
         }
         String accept = request.headers().get("Accept", "");
-        return route.endpoint().answer(new ApiCall(variables, target.query(), accept, request.body()));
+        return route.endpoint().answer(new ApiCall(caller, variables, target.query(), accept, request.body()));
     }
 }

@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchCommand.class,
             InitCommand.class,
             CertsCommand.class,
+            TokenCommand.class,
             RunCommand.class,
             DeclareLostCommand.class,
             TestCommand.class

@@ -8,11 +8,13 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.gateway.TokenBook;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
@@ -109,7 +111,18 @@ public final class Host {
         return bucket;
     }
 
+    /** Only a writer serves clients on the binary protocol. */
+    private Done followTokens() {
+        TokenBook tokens = new TokenBook(node.secrets().token(), metadata());
+        sockets.admitOnly(tokens);
+        metadata().onChange(() -> sockets.admitOnly(tokens));
+        return Done.DONE;
+    }
+
     void listen() {
+        if (node.config().role() == Role.WRITER) {
+            build(this::followTokens);
+        }
         sockets.listen(node.config().listenAddress());
     }
 }

@@ -21,12 +21,13 @@ public record Secrets(
         @JsonPropertyDescription("The bucket's keys. Without them, credentials are found the usual AWS ways.")
         BucketConfig.@Nullable Keys bucket) {
     private static final int MIN_LENGTH = 16;
+    private static final int MAX_LENGTH = 256;
     private static final int RANDOM_BYTES = 24;
 
     public Secrets {
-        String rule = "needs at least " + MIN_LENGTH + " printable ASCII characters, and no spaces";
-        check(secret.matches("\\p{Graph}{" + MIN_LENGTH + ",}"), "secret", rule);
-        check(token.matches("\\p{Graph}{" + MIN_LENGTH + ",}"), "token", rule);
+        String rule = "needs " + MIN_LENGTH + " to " + MAX_LENGTH + " printable ASCII characters, and no spaces";
+        check(secret.matches("\\p{Graph}{" + MIN_LENGTH + "," + MAX_LENGTH + "}"), "secret", rule);
+        check(token.matches("\\p{Graph}{" + MIN_LENGTH + "," + MAX_LENGTH + "}"), "token", rule);
     }
 
     /** Refuses a file that others can read or change. */

@@ -1,0 +1,9 @@
+package dev.shardlog.host;
+
+import dev.shardlog.runtime.Principal;
+
+/** Knows the clients' tokens. */
+public interface Tokens {
+    /** Throws a {@code DENIED} failure for a wrong token, and a passing one if this node cannot tell yet. */
+    Principal identify(String token);
+}

@@ -1,0 +1,85 @@
+package dev.shardlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.client.api.TokenList;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.host.Tokens;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Wire;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Checks a token against the cluster's own, and against the named ones in this node's copy of the metadata.
+ *
+ * <p>A named token reads {@code slt.NAME.VERSION.SECRET}, where the version is that of the state which first held it.
+ * So a node that is behind, or has just started, can tell "not known here yet" from "wrong", and a client is not turned
+ * away for good by a restart.
+ */
+public final class TokenBook implements Tokens {
+    static final String PREFIX = "token/";
+    static final String NAME = "[a-z0-9][a-z0-9_-]{0,63}";
+
+    private static final Pattern NAMED = Pattern.compile("slt\\.(" + NAME + ")\\.([0-9]{1,18})\\.([0-9a-f]{48})");
+
+    /** What the metadata keeps. The secret is 192 random bits, so a salt or a slow hash would add nothing. */
+    record Entry(TokenList.Token token, byte[] secretSha256) {
+        static Entry of(Stored stored) {
+            return Wire.decode(stored.bytes(), Entry.class);
+        }
+
+        boolean hasSecret(String secret) {
+            return MessageDigest.isEqual(secretSha256, sha256(secret));
+        }
+    }
+
+    private final byte[] clusterToken;
+    private final Metadata metadata;
+
+    public TokenBook(String clusterToken, Metadata metadata) {
+        if (clusterToken.isBlank()) {
+            throw Failure.invalid("the HTTP API needs a token");
+        }
+        this.clusterToken = clusterToken.getBytes(UTF_8);
+        this.metadata = metadata;
+    }
+
+    @Override
+    public Principal identify(String token) {
+        // The time that this takes depends only on the length of its first argument.
+        if (MessageDigest.isEqual(token.getBytes(UTF_8), clusterToken)) {
+            return Principal.CLUSTER;
+        }
+        Matcher parts = NAMED.matcher(token);
+        if (parts.matches()) {
+            ClusterState state = metadata.state();
+            if (state.version() < Long.parseLong(parts.group(2))) {
+                throw Failure.retryable("this node's metadata is older than the token");
+            }
+            Stored stored = state.values().get(PREFIX + parts.group(1));
+            Entry entry = stored == null ? null : Entry.of(stored);
+            if (entry != null && entry.hasSecret(parts.group(3))) {
+                return new Principal(entry.token().name(), entry.token().rights());
+            }
+        }
+        throw new Failure(Failure.Kind.DENIED, "the token is wrong or revoked");
+    }
+
+    static String spell(String name, long version, String secret) {
+        return "slt." + name + "." + version + "." + secret;
+    }
+
+    static byte[] sha256(String secret) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8));
+        } catch (NoSuchAlgorithmException missing) {
+            throw new IllegalStateException("every JDK has SHA-256", missing);
+        }
+    }
+}

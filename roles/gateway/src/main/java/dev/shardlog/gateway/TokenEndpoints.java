@@ -1,0 +1,109 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.client.api.TokenList;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.gateway.TokenBook.Entry;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
+import dev.shardlog.runtime.Wire;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Creates, lists and revokes named tokens. Only the answer to its creation ever holds a token's secret. */
+final class TokenEndpoints {
+    static final int MAX_TOKENS = 1000;
+
+    private static final int SECRET_BYTES = 24;
+
+    private final Metadata metadata;
+    private final Surveyor surveyor;
+    private final SecureRandom random = new SecureRandom();
+
+    TokenEndpoints(Metadata metadata, Surveyor surveyor) {
+        this.metadata = metadata;
+        this.surveyor = surveyor;
+    }
+
+    CompletableFuture<Reply> list(ApiCall call) {
+        return surveyor.synced()
+                .thenApply(state -> Replies.ok(new TokenList(state.values(TokenBook.PREFIX).values().stream()
+                        .map(stored -> Entry.of(stored).token())
+                        .toList())));
+    }
+
+    CompletableFuture<Reply> create(ApiCall call) {
+        String name = name(call);
+        List<Right> rights = JsonBody.parse(call.body(), "rights").texts("rights").stream()
+                .map(Right::labelled)
+                .distinct()
+                .sorted()
+                .toList();
+        if (rights.isEmpty()) {
+            throw Failure.invalid("'rights' is empty");
+        }
+        for (Right right : rights) {
+            if (!call.caller().may(right)) {
+                return Rights.forbidden(call.caller().lacks(right) + ", so it cannot grant it");
+            }
+        }
+        byte[] drawn = new byte[SECRET_BYTES];
+        random.nextBytes(drawn);
+        String secret = HexFormat.of().formatHex(drawn);
+        String key = TokenBook.PREFIX + name;
+        Entry entry = new Entry(new TokenList.Token(name, rights, call.caller().name()), TokenBook.sha256(secret));
+        return surveyor.synced().thenCompose(state -> {
+            if (state.values(TokenBook.PREFIX).size() >= MAX_TOKENS) {
+                throw Failure.invalid("there are " + MAX_TOKENS + " tokens, which is the limit");
+            }
+            return put(new Command.Put(Map.of(key, 0L), Map.of(key, Wire.encode(entry)), List.of()))
+                    .thenApply(after -> {
+                        Stored stored = after.values().get(key);
+                        if (stored == null || !Entry.of(stored).hasSecret(secret)) {
+                            throw Failure.conflict("there is a token '" + name + "' already");
+                        }
+                        return Replies.ok(new TokenList.Created(name, TokenBook.spell(name, stored.version(), secret)));
+                    });
+        });
+    }
+
+    CompletableFuture<Reply> revoke(ApiCall call) {
+        String name = name(call);
+        String key = TokenBook.PREFIX + name;
+        return surveyor.synced()
+                .thenCompose(state -> {
+                    Stored stored = state.values().get(key);
+                    if (stored == null) {
+                        throw new Failure(Failure.Kind.NOT_FOUND, "there is no token '" + name + "'");
+                    }
+                    return put(new Command.Put(Map.of(key, stored.version()), Map.of(), List.of(key)));
+                })
+                .thenApply(state -> Replies.acknowledged());
+    }
+
+    /** A command that was applied conflicts with its own resend, so the state says what happened. */
+    private CompletableFuture<ClusterState> put(Command.Put command) {
+        return metadata.commit(command)
+                .exceptionallyCompose(error ->
+                        Failure.of(error).kind() == Failure.Kind.CONFLICT ? metadata.sync() : failedFuture(error));
+    }
+
+    /** The error does not quote the name, which could be a token given in its place. */
+    private static String name(ApiCall call) {
+        String name = call.variable("name");
+        if (!name.matches(TokenBook.NAME) || name.equals(Principal.CLUSTER.name())) {
+            throw Failure.invalid("a token's name has up to 64 small letters, digits, dashes and underscores,"
+                    + " and is not '" + Principal.CLUSTER.name() + "'");
+        }
+        return name;
+    }
+}

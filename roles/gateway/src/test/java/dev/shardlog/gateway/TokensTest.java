@@ -1,0 +1,119 @@
+package dev.shardlog.gateway;
+
+import static dev.shardlog.client.api.HttpApi.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.api.TokenList;
+import dev.shardlog.runtime.Principal.Right;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+    @AutoClose
+    private final Served served = new Served();
+
+    private String create(String name, Right... rights) {
+        return await(served.api.createToken(name, List.of(rights))).token();
+    }
+
+    private int status(String token, String request, String body) {
+        String[] words = request.split(" ", 2);
+        return served.start(words[0], words[1], body.getBytes(UTF_8), "Authorization", "Bearer " + token)
+                .join()
+                .status();
+    }
+
+    @Test
+    void eachRightOpensOnlyItsOwnRequests() {
+        String table = """
+                GET /                              | read write operate
+                GET /_log/routes                   | read write operate
+                GET /_cluster/health               | read operate
+                GET /metrics                       | read operate
+                GET /_log/shards?tails=false       | read operate
+                GET /_log/shards/0/records         | read
+                GET /products/_doc/1               | read
+                POST /products/_search             | read
+                PUT /_log/consumers/audit          | read
+                POST /_log/consumers/audit/_commit | read
+                POST /_log/producers               | write
+                POST /products/_append             | write
+                PUT /products                      | write
+                DELETE /_log/consumers/audit       | operate
+                POST /_log/switch                  | operate
+                POST /_cluster/nodes/x/_declare_lost | operate
+                GET /_tokens                       | operate
+                DELETE /_tokens/other              | operate
+                """;
+        for (Right right : Right.values()) {
+            String token = create(right.label(), right);
+            table.lines().map(line -> line.split("\\|", 2)).forEach(row -> {
+                int status = status(token, row[0].strip(), "");
+                assertThat(status).isNotEqualTo(401);
+                assertThat(status != 403).as("%s with %s", row[0], right).isEqualTo(row[1].contains(right.label()));
+            });
+        }
+    }
+
+    @Test
+    void aRevokedTokenStaysDeadWhenItsNameIsUsedAgain() {
+        String first = create("shop", Right.READ);
+        assertThat(status(first, "GET /", "")).isEqualTo(200);
+        await(served.api.revokeToken("shop"));
+        assertThat(status(first, "GET /", "")).isEqualTo(401);
+        String second = create("shop", Right.READ);
+        assertThat(status(first, "GET /", "")).isEqualTo(401);
+        assertThat(status(second, "GET /", "")).isEqualTo(200);
+    }
+
+    @Test
+    void onlyAHashIsStored() {
+        String token = create("shop", Right.WRITE, Right.READ);
+        String secret = token.substring(token.lastIndexOf('.') + 1);
+        byte[] stored = served.look(
+                cluster -> cluster.state().values().get("token/shop").bytes());
+        assertThat(new String(stored, ISO_8859_1)).doesNotContain(secret);
+        assertThat(await(served.api.tokens()).tokens())
+                .containsExactly(new TokenList.Token("shop", List.of(Right.READ, Right.WRITE), "cluster"));
+    }
+
+    @Test
+    void aTokenGrantsOnlyWhatItHas() {
+        String operator = create("ana", Right.OPERATE, Right.READ);
+        assertThat(status(operator, "PUT /_tokens/more", "{\"rights\": [\"write\"]}"))
+                .isEqualTo(403);
+        assertThat(status(operator, "PUT /_tokens/less", "{\"rights\": [\"read\"]}"))
+                .isEqualTo(200);
+        assertThat(await(served.api.tokens()).tokens().getLast().createdBy()).isEqualTo("ana");
+    }
+
+    @Test
+    void aNodeThatIsBehindAsksForPatience() {
+        String token = create("shop", Right.READ);
+        try (Served starting = new Served(-1, Gateway.LIMITS)) {
+            assertThat(starting.start("GET", "/", new byte[0], "Authorization", "Bearer " + token)
+                            .join()
+                            .status())
+                    .isEqualTo(503);
+        }
+    }
+
+    @Test
+    void wrongRequestsAreRefused() {
+        String token = create("shop", Right.READ);
+        assertThat(served.send("PUT", "/_tokens/shop", "{'rights': ['read']}").status())
+                .isEqualTo(409);
+        assertThat(served.send("PUT", "/_tokens/cluster", "{'rights': ['read']}")
+                        .status())
+                .isEqualTo(400);
+        assertThat(served.send("PUT", "/_tokens/a", "{'rights': ['all']}").status())
+                .isEqualTo(400);
+        assertThat(served.send("PUT", "/_tokens/a", "{'rights': []}").status()).isEqualTo(400);
+        assertThat(served.send("DELETE", "/_tokens/a", "").status()).isEqualTo(404);
+        assertThat(served.send("DELETE", "/_tokens/" + token, "").json().toString())
+                .doesNotContain(token);
+    }
+}
