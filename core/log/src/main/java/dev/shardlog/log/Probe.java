@@ -42,16 +42,14 @@ public final class Probe implements Loglet.Listener {
         appender.append(Block.of(spare, 0, 1, payload));
         CompletableFuture<Duration> tried = probe.durable.thenCompose(done -> {
             Duration appendTook = Duration.ofNanos(loop.nowNs() - startNs);
-            return loglet.read(0, 1, PAYLOAD_BYTES)
-                    .thenApply(blocks -> {
-                        require(
-                                blocks.getFirst().payload().equals(ByteBuffer.wrap(payload)),
-                                "a backend returns what it stored");
-                        return appendTook;
-                    });
+            return loglet.read(0, 1, PAYLOAD_BYTES).thenApply(blocks -> {
+                require(
+                        blocks.getFirst().payload().equals(ByteBuffer.wrap(payload)),
+                        "a backend returns what it stored");
+                return appendTook;
+            });
         });
-        return loop.within(limit, "a trial append and read", tried)
-                .whenComplete((took, failure) -> appender.close());
+        return loop.within(limit, "a trial append and read", tried).whenComplete((took, failure) -> appender.close());
     }
 
     @Override
