@@ -30,5 +30,10 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-host</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -107,6 +107,17 @@ public final class HttpApi implements AutoCloseable {
         return json("GET", "/_cluster/health", null, Health.class);
     }
 
+    /** Like {@link #health}, but a cluster that does not answer is red. */
+    public CompletableFuture<Health> healthOrRed() {
+        return health().exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (!failure.isPassing()) {
+                throw failure;
+            }
+            return new Health(Health.Color.RED, List.of(failure.getMessage()));
+        });
+    }
+
     public CompletableFuture<Status> status() {
         return json("GET", "/_cluster/status", null, Status.class);
     }

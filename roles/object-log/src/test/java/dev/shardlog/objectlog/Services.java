@@ -2,6 +2,7 @@ package dev.shardlog.objectlog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Presence;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Object-log services and their store, in a simulated world. */
-final class Services implements LogletConformance.Servers {
+class Services implements LogletConformance.Servers {
     final SimBucket bucket;
 
     private final World world;
@@ -68,10 +69,14 @@ final class Services implements LogletConformance.Servers {
                 .sum();
     }
 
+    Bucket bucketOf(SimNode node) {
+        return bucket.view(node);
+    }
+
     private void start(String name) {
         SimNode node = world.start(name);
         nodes.put(name, node);
         Presence presence = registry.join(node, "zone");
-        new ObjectLog(node, node.network(), bucket.view(node), registry.view(node), presence, tuning);
+        new ObjectLog(node, node.network(), bucketOf(node), registry.view(node), presence, tuning);
     }
 }

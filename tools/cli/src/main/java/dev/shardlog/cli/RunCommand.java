@@ -3,6 +3,7 @@ package dev.shardlog.cli;
 import dev.shardlog.node.NodeMain;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -12,8 +13,10 @@ import picocli.CommandLine.Parameters;
 final class RunCommand extends Action {
     @Parameters(
             paramLabel = "ROLE",
-            description = "metadata, coordinator, writer, broker, object-log, object-store or indexer.")
-    private String role;
+            arity = "0..1",
+            description =
+                    "If given, it must be the file's: metadata, coordinator, writer, broker, object-log, object-store or indexer.")
+    private @Nullable String role;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.yaml.")
     private Path config;

@@ -15,7 +15,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "shardlog",
         description = "A search database whose write-ahead log moves between brokers and object storage under load.",
-        version = "shardlog 0.1.0",
+        version = "shardlog " + Shardlog.VERSION,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,
@@ -25,6 +25,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            WaitCommand.class,
             SwitchCommand.class,
             LoadCommand.class,
             BenchCommand.class,
@@ -33,9 +34,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
             TokenCommand.class,
             RunCommand.class,
             DeclareLostCommand.class,
-            TestCommand.class
+            TestCommand.class,
+            ReleaseCommand.class
         })
 public final class Shardlog {
+    static final String VERSION = "0.1.0";
+
     private Shardlog() {}
 
     public static void main(String[] words) {

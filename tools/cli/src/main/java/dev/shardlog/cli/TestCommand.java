@@ -1,7 +1,6 @@
 package dev.shardlog.cli;
 
 import dev.shardlog.runtime.Failure;
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -20,17 +19,12 @@ final class TestCommand extends Action {
     @Override
     void run(PrintWriter out) throws IOException, InterruptedException {
         int threads = Math.min(MAX_MODULES_AT_ONCE, Runtime.getRuntime().availableProcessors());
-        List<String> maven = new ArrayList<>(List.of(
-                "mvn", "-B", "--no-transfer-progress", "--fail-at-end", "-T", String.valueOf(threads), "-Plint"));
+        List<String> maven = new ArrayList<>(List.of("--fail-at-end", "-T", String.valueOf(threads), "-Plint"));
         if (all) {
             maven.add("-DexcludedGroups=");
         }
         maven.add("verify");
-        ProcessBuilder builder = new ProcessBuilder(maven)
-                .directory(new File(System.getProperty("shardlog.root", ".")))
-                .inheritIO();
-        builder.environment().remove("CLASSPATH");
-        if (builder.start().waitFor() != 0) {
+        if (!Checkout.find().maven(maven)) {
             throw Failure.invalid("a linter or a test failed");
         }
         out.println("Every linter and test passed.");

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     /** When this property is true, the node stops as soon as its standard input ends. */
     public static final String ATTACHED = "shardlog.attached";
+
+    /** The file that the process's output is appended to, if the node is to keep it small. */
+    public static final String LOG_FILE = "shardlog.log";
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
@@ -25,12 +29,16 @@ public final class NodeMain {
         run(words[1], Path.of(words[3]));
     }
 
-    /** Never returns. */
-    public static void run(String role, Path file) {
+    /** Never returns. A role, if one is given, must be that of the file. */
+    public static void run(@Nullable String role, Path file) {
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
+        String log = System.getProperty(LOG_FILE);
+        if (log != null) {
+            new LogLimit(Path.of(log), LogLimit.NODE_BYTES).start();
+        }
         try {
             NodeConfig config = NodeConfig.read(file);
-            if (!config.role().label().equals(role)) {
+            if (role != null && !config.role().label().equals(role)) {
                 throw Failure.invalid(file + " has the role " + config.role().label() + ", not " + role);
             }
             try (Node _ = Node.start(config, file, NodeMain::halt)) {

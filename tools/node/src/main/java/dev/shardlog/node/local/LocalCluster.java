@@ -133,7 +133,7 @@ public final class LocalCluster {
                 for (Entry node : manifest.nodes()) {
                     requireRunning(node);
                 }
-                Health health = healthOf(api);
+                Health health = HttpApi.await(api.healthOrRed());
                 String reasons = String.join("; ", health.reasons());
                 long nowNs = System.nanoTime();
                 if (health.status() == Health.Color.RED) {
@@ -231,17 +231,6 @@ public final class LocalCluster {
     private static void requireTime(long deadlineNs, String otherwise) {
         if (System.nanoTime() - deadlineNs > 0) {
             throw Failure.unknown(otherwise);
-        }
-    }
-
-    private static Health healthOf(HttpApi api) {
-        try {
-            return HttpApi.await(api.health());
-        } catch (Failure failure) {
-            if (!failure.isPassing()) {
-                throw failure;
-            }
-            return new Health(Health.Color.RED, List.of(failure.getMessage()));
         }
     }
 

@@ -48,6 +48,7 @@ final class NodeProcesses {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvm.of(node.role(), cluster));
         command.add("-D" + NodeMain.ATTACHED + "=" + attach);
+        command.add("-D" + NodeMain.LOG_FILE + "=" + log(node.name()));
         command.addAll(List.of(NodeMain.class.getName(), "run", node.role().label(), "--config", config(node)));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,0 +1,50 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- What `shardlog release` packs. Paths are relative to tools/cli. -->
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+    </dependencySet>
+  </dependencySets>
+  <files>
+    <file>
+      <source>../../shardlog</source>
+      <fileMode>0755</fileMode>
+    </file>
+  </files>
+  <fileSets>
+    <fileSet>
+      <directory>../..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>LICENSE</include>
+        <include>deploy/**</include>
+        <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>scenarios/**</include>
+      </includes>
+      <excludes>
+        <exclude>deploy/archive.xml</exclude>
+        <exclude>**/target/**</exclude>
+      </excludes>
+    </fileSet>
+    <!-- A Maven repository with the Java client, and the modules that it needs. -->
+    <fileSet>
+      <directory>../../target/release/maven</directory>
+      <outputDirectory>maven</outputDirectory>
+      <includes>
+        <include>dev/shardlog/shardlog-parent/**</include>
+        <include>dev/shardlog/shardlog-client/**</include>
+        <include>dev/shardlog/shardlog-host/**</include>
+        <include>dev/shardlog/shardlog-protocol/**</include>
+        <include>dev/shardlog/shardlog-runtime/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>

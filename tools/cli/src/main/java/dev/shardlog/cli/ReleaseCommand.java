@@ -1,0 +1,19 @@
+package dev.shardlog.cli;
+
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+@Command(name = "release", description = "Build this checkout's release archive, which needs only a JDK.")
+final class ReleaseCommand extends Action {
+    @Override
+    void run(PrintWriter out) throws IOException, InterruptedException {
+        Checkout checkout = Checkout.find();
+        if (!checkout.maven(List.of("-q", "-Prelease", "-pl", "tools/cli", "-am", "clean", "deploy"))) {
+            throw Failure.invalid("the build failed");
+        }
+        out.println(checkout.root().resolve("target/release/shardlog-" + Shardlog.VERSION + ".tar.gz"));
+    }
+}
