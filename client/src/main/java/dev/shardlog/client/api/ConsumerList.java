@@ -11,9 +11,11 @@ public record ConsumerList(List<ConsumerView> consumers) {
      * @param indexer whether it is an indexer, whose positions are those of its latest snapshots
      * @param lag the writes between its positions and the tails; at least this many, while a tail is not known
      * @param heldBytes the size of the ended segments that it still needs
+     * @param overdueBytes the part of that whose retention has passed
      * @param positions for each shard, the first position that it still needs
      */
-    public record ConsumerView(String name, boolean indexer, long lag, long heldBytes, Map<Integer, Long> positions) {}
+    public record ConsumerView(
+            String name, boolean indexer, long lag, long heldBytes, long overdueBytes, Map<Integer, Long> positions) {}
 
     /** The body of {@code POST /_log/consumers/NAME/_commit}. */
     public record Commit(Map<Integer, Long> positions) {}

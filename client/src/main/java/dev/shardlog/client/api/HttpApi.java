@@ -100,7 +100,45 @@ public final class HttpApi implements AutoCloseable {
      * @param shards such as {@code 0-7,12}; null for all
      */
     public CompletableFuture<SwitchOrder.Accepted> orderSwitch(String to, @Nullable String shards, long ifVersion) {
-        return json("POST", "/_log/switch", new SwitchOrder(to, shards, ifVersion), SwitchOrder.Accepted.class);
+        return orderSwitch(new SwitchOrder(to, shards, ifVersion, null, false));
+    }
+
+    public CompletableFuture<SwitchOrder.Accepted> orderSwitch(SwitchOrder order) {
+        return json("POST", "/_log/switch", order, SwitchOrder.Accepted.class);
+    }
+
+    /** Runs an order's preflight and works out its plan, but stores nothing. */
+    public CompletableFuture<SwitchOrder.Preview> preview(SwitchOrder order) {
+        return json("POST", "/_log/switch?dry_run", order, SwitchOrder.Preview.class);
+    }
+
+    public CompletableFuture<PlanList> plans() {
+        return json("GET", "/_log/switch", null, PlanList.class);
+    }
+
+    public CompletableFuture<PlanList.PlanView> pause(long order) {
+        return steer("_pause", new PlanList.Steer(order, null));
+    }
+
+    /** Applies only while the plan is at {@code ifStep}, so that a delayed resume cannot end a later pause. */
+    public CompletableFuture<PlanList.PlanView> resume(long order, long ifStep) {
+        return steer("_resume", new PlanList.Steer(order, ifStep));
+    }
+
+    public CompletableFuture<PlanList.PlanView> rollBack(long order) {
+        return steer("_rollback", new PlanList.Steer(order, null));
+    }
+
+    private CompletableFuture<PlanList.PlanView> steer(String action, PlanList.Steer body) {
+        return json("POST", "/_log/switch/" + action, body, PlanList.PlanView.class);
+    }
+
+    public CompletableFuture<DeedList> history() {
+        return json("GET", "/_log/history", null, DeedList.class);
+    }
+
+    public CompletableFuture<Done> excludeFromFallback(String backend, boolean excluded) {
+        return done("PUT", "/_log/backends/" + escape(backend) + "/_fallback", Map.of("excluded", excluded));
     }
 
     public CompletableFuture<Health> health() {

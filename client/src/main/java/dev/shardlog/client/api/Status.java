@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param confirmed false if the metadata store did not answer, so that this is one node's last view of it
  * @param backends how many shards are on each backend
- * @param moving the shards that have not settled on their desired backend
+ * @param moving the shards that are on their way to their desired backend
  * @param unwritable the shards that take no writes now
  * @param unsearchable the shards that answer no queries now
  */
@@ -22,6 +22,7 @@ public record Status(
         List<Integer> moving,
         List<Integer> unwritable,
         List<Integer> unsearchable,
+        Switching switching,
         List<NodeView> nodes,
         List<ConsumerList.ConsumerView> consumers) {
     /**

@@ -1,6 +1,7 @@
 package dev.shardlog.gateway;
 
 import dev.shardlog.client.api.LogPage;
+import dev.shardlog.cluster.Preflight;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -36,7 +37,7 @@ interface ClusterCalls {
     CompletableFuture<?> ping(Address writer, Duration timeout);
 
     /** Completes if a writer can append and read on a backend within {@code limit}. */
-    CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit);
+    CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit);
 
     /** What each metadata member that is not at work waits for. It needs no leader. */
     CompletableFuture<Map<Address, String>> metadataWaits();

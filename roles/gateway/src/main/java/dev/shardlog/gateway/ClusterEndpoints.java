@@ -22,8 +22,16 @@ final class ClusterEndpoints {
     private final ClusterCalls cluster;
     private final Surveyor surveyor;
     private final Offload offload;
+    private final Operators operators;
 
-    ClusterEndpoints(String node, Metadata metadata, ClusterCalls cluster, Surveyor surveyor, Offload offload) {
+    ClusterEndpoints(
+            String node,
+            Metadata metadata,
+            ClusterCalls cluster,
+            Surveyor surveyor,
+            Offload offload,
+            Operators operators) {
+        this.operators = operators;
         this.cluster = cluster;
         this.node = node;
         this.metadata = metadata;
@@ -55,7 +63,7 @@ final class ClusterEndpoints {
         String name = call.variable("node");
         Member member = metadata.state().members().get(name);
         if (member == null ? !name.contains(":") : member.role() != Role.METADATA) {
-            return recordLost(name);
+            return recordLost(call, name);
         }
         return cluster.stopWaitingFor(member == null ? Address.parse(name) : member.address())
                 .thenCompose(told -> {
@@ -65,12 +73,12 @@ final class ClusterEndpoints {
                     if (member == null) {
                         throw Failure.conflict("no metadata member is waiting for " + name);
                     }
-                    return recordLost(name);
+                    return recordLost(call, name);
                 });
     }
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
-    private CompletableFuture<Reply> recordLost(String name) {
+    private CompletableFuture<Reply> recordLost(ApiCall call, String name) {
         return surveyor.synced().thenCompose(state -> {
             Member member = state.members().get(name);
             if (member == null) {
@@ -79,7 +87,8 @@ final class ClusterEndpoints {
             if (member.up()) {
                 throw Failure.conflict(name + " is up; only a node that is down can be declared lost");
             }
-            return metadata.commit(new Command.Judge(name, member.incarnation(), Liveness.LOST))
+            return operators
+                    .commit(call, new Command.Judge(name, member.incarnation(), Liveness.LOST))
                     .thenApply(judged -> {
                         Member now = judged.members().get(name);
                         if (now != null && now.liveness() != Liveness.LOST) {

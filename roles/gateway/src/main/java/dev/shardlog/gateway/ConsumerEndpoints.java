@@ -7,6 +7,7 @@ import dev.shardlog.client.api.ConsumerList;
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -31,17 +32,21 @@ final class ConsumerEndpoints {
     private final Metadata metadata;
     private final Surveyor surveyor;
     private final Offload offload;
+    private final Operators operators;
 
-    ConsumerEndpoints(Metadata metadata, Surveyor surveyor, Offload offload) {
+    ConsumerEndpoints(Metadata metadata, Surveyor surveyor, Offload offload, Operators operators) {
+        this.operators = operators;
         this.metadata = metadata;
         this.surveyor = surveyor;
         this.offload = offload;
     }
 
     CompletableFuture<Reply> list(ApiCall call) {
+        long nowMicros = surveyor.nowMicros();
         return surveyor.synced()
                 .thenCompose(state -> surveyor.tails(state, Surveyor.allShards(state))
-                        .thenCompose(tails -> offload.run(() -> Replies.ok(new ConsumerList(views(state, tails))))));
+                        .thenCompose(tails ->
+                                offload.run(() -> Replies.ok(new ConsumerList(views(state, tails, nowMicros))))));
     }
 
     CompletableFuture<Reply> register(ApiCall call) {
@@ -64,13 +69,15 @@ final class ConsumerEndpoints {
                     }
                     return metadata.commit(new Command.Subscribe(name));
                 })
-                .thenApply(state -> Replies.ok(view(state, name, changeable(state, name), Map.of())));
+                .thenApply(state ->
+                        Replies.ok(view(state, name, changeable(state, name), Map.of(), surveyor.nowMicros())));
     }
 
     CompletableFuture<Reply> remove(ApiCall call) {
         String name = call.variable("name");
         return surveyor.synced()
-                .thenCompose(state -> metadata.commit(
+                .thenCompose(state -> operators.commit(
+                        call,
                         new Command.Unsubscribe(name, changeable(state, name).generation())))
                 .thenApply(state -> Replies.acknowledged());
     }
@@ -138,25 +145,20 @@ final class ConsumerEndpoints {
         return open == null ? 0 : open.start();
     }
 
-    static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails) {
+    static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails, long nowMicros) {
         return state.consumers().entrySet().stream()
-                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails))
+                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails, nowMicros))
                 .toList();
     }
 
-    private static ConsumerView view(ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails) {
+    private static ConsumerView view(
+            ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails, long nowMicros) {
         long lag = 0;
-        long heldBytes = 0;
         for (Map.Entry<Integer, Long> position : consumer.positions().entrySet()) {
             Shard shard = state.shard(position.getKey());
             lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
-            for (Segment segment : shard.chain().segments()) {
-                Segment.End end = segment.end();
-                if (end != null && segment.positionAfter(end.length()) > position.getValue()) {
-                    heldBytes += end.bytes();
-                }
-            }
         }
-        return new ConsumerView(name, consumer.indexer(), lag, heldBytes, consumer.positions());
+        Holdback held = Holdback.of(state, name, backend -> true, nowMicros);
+        return new ConsumerView(name, consumer.indexer(), lag, held.bytes(), held.overdueBytes(), consumer.positions());
     }
 }

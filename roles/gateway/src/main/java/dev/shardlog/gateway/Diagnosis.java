@@ -1,12 +1,17 @@
 package dev.shardlog.gateway;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
+import dev.shardlog.client.api.Switching;
+import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Traffic;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -17,8 +22,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Judges a {@link Survey}. Whatever is not known counts against green. */
 final class Diagnosis {
@@ -38,12 +45,16 @@ final class Diagnosis {
     }
 
     private Status status() {
-        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard));
+        Set<String> full = state.backends().keySet().stream()
+                .filter(backend -> room(backend).refusesWrites())
+                .collect(Collectors.toSet());
+        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard, full));
         List<Integer> unsearchable = shardsWhere(shard -> !answersQueries(shard));
         List<NodeView> nodes = nodes();
         Map<String, Integer> backends = new TreeMap<>();
         state.backends().keySet().forEach(backend -> backends.put(backend, 0));
         state.shards().forEach(shard -> backends.merge(shard.backend(), 1, Integer::sum));
+        Set<Integer> held = state.held();
         return new Status(
                 state.settings().id(),
                 health(unwritable, unsearchable, nodes),
@@ -51,11 +62,44 @@ final class Diagnosis {
                 state.order().version(),
                 state.shards().size(),
                 backends,
-                shardsWhere(shard -> !shard.hasArrived()),
+                shardsWhere(shard -> !shard.hasArrived() && !held.contains(shard.number()) && !hasFallenBack(shard)),
                 unwritable,
                 unsearchable,
+                new Switching(
+                        state.backends().values().stream().map(this::view).toList(),
+                        PlanEndpoints.views(state),
+                        List.copyOf(held),
+                        shardsWhere(this::hasFallenBack)),
                 nodes,
-                ConsumerEndpoints.views(state, survey.tails()));
+                ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()));
+    }
+
+    private Switching.BackendView view(BackendSpec backend) {
+        Traffic traffic = Traffic.of(state, conditions(), backend.name());
+        return new Switching.BackendView(
+                backend.name(),
+                ShardSet.format(shardsWhere(shard -> shard.backend().equals(backend.name()))),
+                backend.excluded(),
+                room(backend.name()).freeBytes(),
+                traffic.writes(),
+                traffic.refused(),
+                traffic.p50Micros(),
+                traffic.p99Micros());
+    }
+
+    private boolean hasFallenBack(Shard shard) {
+        Segment open = shard.chain().open();
+        return open != null
+                && !open.backend().equals(shard.target())
+                && Traffic.of(condition(shard.owner()), shard.target()).distrusted() > 0;
+    }
+
+    private Room room(String backend) {
+        return new Room(state, conditions(), backend);
+    }
+
+    private Map<String, Condition> conditions() {
+        return requireNonNullElse(survey.conditions(), Map.of());
     }
 
     private Health health(List<Integer> unwritable, List<Integer> unsearchable, List<NodeView> nodes) {
@@ -81,6 +125,13 @@ final class Diagnosis {
                 reasons.add(obstacle);
             }
         });
+        state.backends()
+                .keySet()
+                .forEach(backend -> room(backend).complaint(survey.atMicros()).ifPresent(reasons::add));
+        List<Integer> away = shardsWhere(this::hasFallenBack);
+        if (!away.isEmpty()) {
+            reasons.add(describe(away) + " fell back to another backend");
+        }
         for (NodeView node : nodes) {
             if (!node.liveness().equals(UP)) {
                 reasons.add(
@@ -108,9 +159,12 @@ final class Diagnosis {
     }
 
     /** A writer needs no metadata to go on, but cannot confirm its tails without it. */
-    private boolean takesWrites(Shard shard) {
+    private boolean takesWrites(Shard shard, Set<String> fullBackends) {
         Segment open = shard.chain().open();
-        if (open == null || !Surveyor.isOpen(shard) || survey.obstacles().containsKey(open.backend())) {
+        if (open == null
+                || !Surveyor.isOpen(shard)
+                || survey.obstacles().containsKey(open.backend())
+                || fullBackends.contains(open.backend())) {
             return false;
         }
         return survey.confirmed()

@@ -3,6 +3,7 @@ package dev.shardlog.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.host.HttpServer;
@@ -52,9 +53,11 @@ public final class Gateway implements HttpServer.Handler {
         WriteEndpoints writes = new WriteEndpoints(loop, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
-        SwitchEndpoint switches = new SwitchEndpoint(metadata, surveyor, new TargetCheck(loop, cluster));
-        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload);
-        ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload);
+        Operators operators = new Operators(loop, metadata);
+        SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));
+        PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
+        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators);
+        ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
         SearchEndpoints documents = new SearchEndpoints(metadata, search);
 
         routes.add("GET /", nodes::about);
@@ -69,8 +72,14 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("DELETE /_tokens/{name}", named::revoke);
 
         routes.add("GET /_log/routes", shards::routes);
-        routes.add("GET /_log/shards", shards::list, "tails");
-        routes.addWithBody("POST /_log/switch", switches::order);
+        routes.add("GET /_log/shards", shards::list, "tails", "shards");
+        routes.addWithBody("POST /_log/switch", switches::order, "dry_run");
+        routes.add("GET /_log/switch", plans::list);
+        routes.addWithBody("POST /_log/switch/_pause", plans.steering(Command.Steer.Turn.PAUSE));
+        routes.addWithBody("POST /_log/switch/_resume", plans.steering(Command.Steer.Turn.RESUME));
+        routes.addWithBody("POST /_log/switch/_rollback", plans.steering(Command.Steer.Turn.ROLL_BACK));
+        routes.add("GET /_log/history", plans::history);
+        routes.addWithBody("PUT /_log/backends/{backend}/_fallback", plans::exclude);
         routes.add("GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
         routes.add("GET /_log/shards/{shard}/_digest", documents::digest);
 

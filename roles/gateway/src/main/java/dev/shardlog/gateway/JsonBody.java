@@ -22,12 +22,17 @@ final class JsonBody {
                     Failure.Kind.TOO_LARGE, "the body has " + json.length + " bytes; the limit here is " + MAX_BYTES);
         }
         JsonNode object = StrictJson.readObject(json, parser -> parser.<JsonNode>readValueAsTree());
+        JsonBody body = new JsonBody(object);
+        body.allowOnly(fields);
+        return body;
+    }
+
+    void allowOnly(String... fields) {
         for (String name : object.propertyNames()) {
             if (!List.of(fields).contains(name)) {
                 throw unknownField(name, fields);
             }
         }
-        return new JsonBody(object);
     }
 
     static Failure unknownField(String name, String... fields) {
@@ -60,6 +65,22 @@ final class JsonBody {
             throw Failure.invalid("'" + field + "' must be a whole number from 0 up");
         }
         return value.longValue();
+    }
+
+    boolean flag(String field) {
+        if (!object.path(field).isBoolean()) {
+            throw Failure.invalid("'" + field + "' must be given, as true or false");
+        }
+        return object.path(field).booleanValue();
+    }
+
+    double percent(String field) {
+        JsonNode value = object.path(field);
+        double percent = value.isNumber() ? value.numberValue().doubleValue() : -1;
+        if (!(percent >= 0 && percent <= 100)) {
+            throw Failure.invalid("'" + field + "' must be a number from 0 to 100");
+        }
+        return percent;
     }
 
     JsonBody object(String field) {

@@ -6,6 +6,8 @@ import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
+import dev.shardlog.client.api.Switching;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
@@ -94,10 +96,13 @@ final class Metrics {
                 "shards.unsearchable",
                 "Shards that answer no queries",
                 status.unsearchable().size());
+        switching(status.switching(), gauges);
         for (ConsumerView consumer : status.consumers()) {
             String[] tags = {"consumer", consumer.name()};
             gauges.set("consumer.lag", "Writes that a consumer has not passed", consumer.lag(), tags);
             gauges.set("consumer.held.bytes", "Size of the ended segments that it needs", consumer.heldBytes(), tags);
+            gauges.set(
+                    "consumer.overdue.bytes", "The part of those past their retention", consumer.overdueBytes(), tags);
         }
         for (NodeView node : status.nodes()) {
             String[] tags = {"node", node.name(), "role", node.role()};
@@ -124,8 +129,42 @@ final class Metrics {
         }
     }
 
+    private static void switching(Switching switching, Gauges gauges) {
+        gauges.set(
+                "shards.held",
+                "Shards that wait for a later wave",
+                switching.held().size());
+        gauges.set(
+                "shards.fallen.back",
+                "Shards away from a backend that does not answer",
+                switching.fallenBack().size());
+        for (Plan.Phase phase : Plan.Phase.values()) {
+            gauges.set(
+                    "switches",
+                    "Unfinished switches and the latest one",
+                    switching.plans().stream()
+                            .filter(plan -> plan.state().equals(phase.label()))
+                            .count(),
+                    "state",
+                    phase.label());
+        }
+        for (Switching.BackendView backend : switching.backends()) {
+            String[] tags = {"backend", backend.name()};
+            gauges.set("backend.writes", "Writes acknowledged in the last second", backend.writes(), tags);
+            gauges.set("backend.refused", "Writes refused in the last second", backend.refused(), tags);
+            gauges.set(
+                    "backend.p99.seconds",
+                    "The worst writer's p99 wait in the last second",
+                    (double) backend.p99Micros() / 1e6,
+                    tags);
+            if (backend.freeBytes() != null) {
+                gauges.set("backend.free.bytes", "About how much more log it can hold", backend.freeBytes(), tags);
+            }
+        }
+    }
+
     private record Gauges(MeterRegistry registry) {
-        void set(String name, String help, long value, String... tags) {
+        void set(String name, String help, Number value, String... tags) {
             Gauge.builder("shardlog." + name, () -> value)
                     .description(help)
                     .tags(tags)

@@ -78,7 +78,7 @@ final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit) {
+    public CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit) {
         return network.call(writer, new Preflight(backend, (int) limit.toMillis()), limit.plusSeconds(1));
     }
 

@@ -11,6 +11,7 @@ import dev.shardlog.cluster.Shard;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.protocol.ShardSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,9 +36,14 @@ final class ShardEndpoints {
 
     CompletableFuture<Reply> list(ApiCall call) {
         boolean withTails = call.flag("tails", true);
-        return surveyor.synced()
-                .thenCompose(state -> surveyor.tails(state, withTails ? Surveyor.allShards(state) : List.of())
-                        .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, tails)))));
+        String listed = call.query().get("shards");
+        return surveyor.synced().thenCompose(state -> {
+            List<Integer> chosen = listed == null
+                    ? Surveyor.allShards(state)
+                    : ShardSet.parse(listed, state.shards().size());
+            return surveyor.tails(state, withTails ? chosen : List.of())
+                    .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, chosen, tails))));
+        });
     }
 
     /** While an earlier target stands, the writer may yet leave the desired backend. */
@@ -45,8 +51,9 @@ final class ShardEndpoints {
         return shard.settledOn(shard.desired()) && shard.target().equals(shard.desired());
     }
 
-    private static ShardList view(ClusterState state, Map<Integer, Long> tails) {
-        List<ShardView> shards = state.shards().stream()
+    private static ShardList view(ClusterState state, List<Integer> chosen, Map<Integer, Long> tails) {
+        List<ShardView> shards = chosen.stream()
+                .map(state::shard)
                 .map(shard -> new ShardView(
                         shard.number(),
                         shard.owner().isEmpty() ? null : shard.owner(),

@@ -24,4 +24,5 @@ record Survey(
         Map<Integer, Long> tails,
         Set<String> answering,
         Map<Address, String> metadataWaits,
-        Map<String, String> obstacles) {}
+        Map<String, String> obstacles,
+        long atMicros) {}

@@ -89,8 +89,17 @@ final class Surveyor {
     }
 
     /** Never fails. */
+    CompletableFuture<Optional<Map<String, Condition>>> conditions() {
+        return attempt(METADATA_WAIT, metadata.conditions());
+    }
+
+    long nowMicros() {
+        return loop.wallMicros();
+    }
+
+    /** Never fails. */
     CompletableFuture<Survey> survey() {
-        CompletableFuture<Optional<Map<String, Condition>>> conditions = attempt(METADATA_WAIT, metadata.conditions());
+        CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();
         return attempt(METADATA_WAIT, metadata.sync()).thenCompose(synced -> {
             ClusterState state = synced.orElseGet(metadata::state);
             CompletableFuture<Map<Integer, Long>> tails =
@@ -108,7 +117,8 @@ final class Surveyor {
                             tails.join(),
                             answering.join(),
                             waits.join().orElse(Map.of()),
-                            obstacles(state)));
+                            obstacles(state),
+                            loop.wallMicros()));
         });
     }
 

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.log.Chain;
@@ -62,6 +63,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     ClusterState state = ClusterState.UNCREATED;
     boolean metadataDown;
     boolean holdAppends;
+    long trialMicros = 1500;
     Failure appendFailure;
     Duration lastPatience;
     Duration lastWait;
@@ -256,12 +258,12 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<?> tryBackend(Address writer, String backend, Duration limit) {
-        return later(true, () -> {
+    public CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit) {
+        return later(!silent.contains(writer.host()), () -> {
             if (failingTrials.contains(writer.host())) {
                 throw Failure.unknown("the trial timed out");
             }
-            return Done.DONE;
+            return new Preflight.Passed(trialMicros);
         });
     }
 

@@ -122,7 +122,7 @@ class ShardsTest {
     }
 
     @Test
-    void aTargetIsRefusedOnlyIfNoWriterThatAnswersCanUseIt() {
+    void everyWriterThatAnswersMustPassUnlessItIsABackOut() {
         served.change(cluster -> {
             cluster.silent.add("writer-1");
             cluster.failingTrials.add("writer-2");
@@ -131,7 +131,12 @@ class ShardsTest {
         assertNothingWasOrdered();
 
         served.change(cluster -> cluster.silent.clear());
-        assertThat(order("{'to': 'objects'}").status()).isEqualTo(202);
+        order("{'to': 'objects'}").isRefusal(409, "writer-2 cannot use backend 'objects'");
+        assertThat(order("{'to': 'objects', 'force': true}").status()).isEqualTo(202);
+        served.change(cluster -> cluster.apply(new Command.Clear(1, List.of(0, 1, 2, 3))));
+        assertThat(order("{'to': 'brokers', 'shards': '0'}").status())
+                .as("a back-out")
+                .isEqualTo(202);
         served.change(cluster -> cluster.silent.addAll(List.of("writer-1", "writer-2")));
         assertThat(order("{'to': 'brokers'}").status()).isEqualTo(202);
     }

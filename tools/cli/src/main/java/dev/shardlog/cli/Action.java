@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.client.api.ApiJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -21,6 +22,10 @@ abstract class Action implements Callable<Integer> {
     public final Integer call() throws IOException, InterruptedException {
         run(spec.commandLine().getOut());
         return exitStatus;
+    }
+
+    static void printJson(Object answer, PrintWriter out) {
+        out.println(ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(answer));
     }
 
     final void warn(String message) {

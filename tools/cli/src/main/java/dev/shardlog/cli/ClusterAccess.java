@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -72,6 +74,13 @@ final class ClusterAccess extends ClusterFolder {
             return Manifest.read(dir).trust();
         }
         return ca == null ? Trust.SYSTEM : Trust.of(ca);
+    }
+
+    /** Makes one call. */
+    <T> T ask(Function<HttpApi, CompletableFuture<T>> call) throws IOException {
+        try (HttpApi api = connect()) {
+            return HttpApi.await(call.apply(api));
+        }
     }
 
     HttpApi connect() throws IOException {

@@ -2,8 +2,8 @@ package dev.shardlog.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.protocol.ShardSet;
 import java.io.IOException;
@@ -25,15 +25,14 @@ final class StatusCommand extends Action {
 
     @Override
     void run(PrintWriter out) throws IOException {
-        Status status;
-        try (HttpApi api = cluster.connect()) {
-            status = HttpApi.await(api.status());
-        }
+        Status status = cluster.ask(HttpApi::status);
         if (json) {
-            out.println(ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(status));
+            printJson(status, out);
             return;
         }
         printShards(status, out);
+        out.println();
+        printBackends(status, out);
         out.println();
         Table nodes = new Table("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
         status.nodes()
@@ -48,14 +47,7 @@ final class StatusCommand extends Action {
         nodes.print(out);
         if (!status.consumers().isEmpty()) {
             out.println();
-            Table consumers = new Table("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "");
-            status.consumers()
-                    .forEach(consumer -> consumers.add(
-                            consumer.name(),
-                            String.format(Locale.ROOT, "%,d", consumer.lag()),
-                            size(consumer.heldBytes()),
-                            consumer.indexer() ? "as of its last snapshots" : ""));
-            consumers.print(out);
+            ConsumersCommand.print(status.consumers(), out);
         }
     }
 
@@ -73,9 +65,29 @@ final class StatusCommand extends Action {
                 status.backends().entrySet().stream()
                         .map(backend -> backend.getValue() + " on " + backend.getKey())
                         .collect(joining(", ")));
+        status.switching()
+                .plans()
+                .forEach(plan -> out.println(
+                        "Order " + plan.order() + " to " + plan.to() + ": " + Progress.describe(plan) + "."));
         printUnlessEmpty("Moving", status.moving(), out);
+        printUnlessEmpty("Fallen back", status.switching().fallenBack(), out);
         printUnlessEmpty("Unwritable", status.unwritable(), out);
         printUnlessEmpty("Unsearchable", status.unsearchable(), out);
+    }
+
+    private static void printBackends(Status status, PrintWriter out) {
+        Table backends = new Table("BACKEND", "SHARDS", "WRITES/S", "REFUSED/S", "P99", "ROOM", "FALLBACK");
+        status.switching()
+                .backends()
+                .forEach(backend -> backends.add(
+                        backend.name(),
+                        status.backends().getOrDefault(backend.name(), 0),
+                        String.format(Locale.ROOT, "%,d", backend.writes()),
+                        String.format(Locale.ROOT, "%,d", backend.refused()),
+                        backend.p99Micros() == 0 ? "" : Sizes.ofWait(backend.p99Micros()),
+                        size(backend.freeBytes()),
+                        backend.excluded() ? "excluded" : "allowed"));
+        backends.print(out);
     }
 
     private static void printUnlessEmpty(String label, List<Integer> shards, PrintWriter out) {
@@ -85,6 +97,6 @@ final class StatusCommand extends Action {
     }
 
     private static String size(@Nullable Long bytes) {
-        return bytes == null ? "" : String.format(Locale.ROOT, "%,.1f MB", bytes / 1e6);
+        return bytes == null ? "" : Sizes.of(bytes);
     }
 }

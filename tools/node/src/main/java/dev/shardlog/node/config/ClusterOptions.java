@@ -61,7 +61,7 @@ public record ClusterOptions(
         within("indexers", indexers, 0, MAX_NODES_OF_A_ROLE);
         within("replicas", replicas, 1, MAX_NODES_OF_A_ROLE);
         check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
-        period(retention);
+        period("retention", retention);
         Impose.named(objectLatency);
     }
 
@@ -89,12 +89,13 @@ public record ClusterOptions(
     }
 
     public Duration retentionPeriod() {
-        return period(retention);
+        return period("retention", retention);
     }
 
-    private static Duration period(String text) {
+    /** Reads a period such as {@code 500ms} or {@code 48h}. An error names {@code key}. */
+    public static Duration period(String key, String text) {
         Matcher parts = PERIOD.matcher(text);
-        check(parts.matches(), "retention", "must be a period such as 5s, 30m, 48h or 7d, not " + text);
+        check(parts.matches(), key, "must be a period such as 5s, 30m, 48h or 7d, not " + text);
         long count = Long.parseLong(parts.group(1));
         return switch (parts.group(2)) {
             case "ms" -> Duration.ofMillis(count);

@@ -1,0 +1,22 @@
+package dev.shardlog.gateway;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.runtime.Loop;
+import java.util.concurrent.CompletableFuture;
+
+/** Signs operators' commands, so that the history says who gave them and when. */
+final class Operators {
+    private final Loop loop;
+    private final Metadata metadata;
+
+    Operators(Loop loop, Metadata metadata) {
+        this.loop = loop;
+        this.metadata = metadata;
+    }
+
+    CompletableFuture<ClusterState> commit(ApiCall call, Command command) {
+        return metadata.commit(new Command.Signed(call.caller(), loop.wallMicros(), command));
+    }
+}
