@@ -19,11 +19,6 @@ record ApiCall(Principal caller, Map<String, String> variables, Map<String, Stri
         return requireNonNull(variables.get("{" + name + "}"));
     }
 
-    /** Who sent it, for the history. */
-    String caller() {
-        return "operator";
-    }
-
     String index() {
         WriteRules.checkIndex(variable("index"));
         return variable("index");

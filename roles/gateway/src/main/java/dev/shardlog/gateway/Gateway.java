@@ -30,6 +30,7 @@ public final class Gateway implements HttpServer.Handler {
     private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
+    private final Console console = new Console();
     private final RouteTable routes = new RouteTable();
 
     /** Call this on {@code loop}, where everything that is passed must live. */
@@ -101,6 +102,10 @@ public final class Gateway implements HttpServer.Handler {
 
     @Override
     public @Nullable Reply screen(HttpRequest head) {
+        Reply file = console.serve(head.method().name(), head.uri());
+        if (file != null) {
+            return file;
+        }
         try {
             tokens.identify(Authorization.token(head.headers()));
             return null;

@@ -17,6 +17,6 @@ final class Operators {
     }
 
     CompletableFuture<ClusterState> commit(ApiCall call, Command command) {
-        return metadata.commit(new Command.Signed(call.caller(), loop.wallMicros(), command));
+        return metadata.commit(new Command.Signed(call.caller().name(), loop.wallMicros(), command));
     }
 }

@@ -1,0 +1,25 @@
+// Calls the API of the node that served the page. The token lives in this tab, and travels only in a header.
+
+const TOKEN = "shardlog-token";
+const TIMEOUT_MS = 15_000;
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+/** Throws an error with the server's reason and `status`. Without cookies, a 401 opens no browser dialog. */
+export async function call(method, path, body) {
+  const response = await fetch(path, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
+    body: JSON.stringify(body),
+    credentials: "omit",
+    cache: "no-store",
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  const answer = await response.json();
+  if (!response.ok) {
+    throw Object.assign(new Error(answer.error.reason), { status: response.status });
+  }
+  return answer;
+}

@@ -1,0 +1,42 @@
+// Builds elements. Strings only ever become text nodes, so nothing that a user named can become markup.
+
+export const byId = (id) => document.getElementById(id);
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
+  element.append(...children);
+  return element;
+}
+
+export const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** Leaves unchanged children alone, so that a refresh takes neither the focus nor a click from the user. */
+export function show(parent, children) {
+  const same =
+    parent.children.length === children.length && children.every((child, at) => child.isEqualNode(parent.children[at]));
+  if (!same) {
+    parent.replaceChildren(...children);
+  }
+}
+
+export const key = (style, label) => html("li", {}, html("span", { class: `cell ${style}` }), label);
+
+export const count = (number) => number.toLocaleString("en-US");
+
+export const wait = (micros) => `${(micros / 1000).toFixed(micros < 10_000 ? 1 : 0)} ms`;
+
+export const clock = (millis) => new Date(millis).toLocaleTimeString("en-GB");
+
+export function size(bytes) {
+  const power = Math.floor((String(bytes).length - 1) / 3);
+  return power === 0 ? `${bytes} B` : `${(bytes / 1000 ** power).toFixed(1)} ${"kMGTP"[power - 1]}B`;
+}
+
+/** The class that gives a backend its colour. */
+export const tint = (status, name) =>
+  `tint-${status.switching.backends.findIndex((backend) => backend.name === name) % 6}`;

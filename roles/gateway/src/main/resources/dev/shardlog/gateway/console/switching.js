@@ -1,0 +1,137 @@
+// The plans and the form that orders one. An order starts only as it was checked, and only if no other came in between.
+
+import { call } from "./api.js";
+import { byId, count, html, show, size, tint, wait } from "./dom.js";
+
+let checked = null;
+
+function report(lines) {
+  show(
+    byId("outcome"),
+    lines.map(([style, text]) => html("li", { class: style }, text)),
+  );
+}
+
+function approve(order) {
+  checked = order;
+  byId("start").disabled = order === null;
+}
+
+function readOrder() {
+  const number = (id, unit = 1) => (byId(id).value === "" ? null : byId(id).valueAsNumber * unit);
+  const pace = {
+    canary: number("canary"),
+    wave: number("wave"),
+    hold: byId("hold").checked || null,
+    soak_millis: number("soak", 1000),
+    max_p99_millis: number("max-p99"),
+    max_refused_percent: number("max-refused"),
+  };
+  return {
+    to: byId("to").value,
+    shards: byId("list").value.trim() || null,
+    pace: Object.values(pace).some((value) => value !== null) ? pace : null,
+  };
+}
+
+async function check() {
+  const order = readOrder();
+  approve(null);
+  report([["quiet", "Every writer is trying the target…"]]);
+  const { plan, preflight } = await call("POST", "/_log/switch?dry_run", order);
+  const passed = preflight.writers.filter(({ outcome }) => outcome === "passed");
+  const slowest = Math.max(0, ...passed.map(({ append_micros }) => append_micros));
+  const room = preflight.free_bytes === null ? "" : ` There is room for ${size(preflight.free_bytes)}.`;
+  report([
+    [
+      "",
+      `${count(plan.shards - plan.arrived)} shards would move to ${plan.to}, ${plan.waves.length > 1 ? `in ${plan.waves.length} waves` : "at once"}.`,
+    ],
+    preflight.obstacle === null
+      ? ["", `${passed.length} of ${preflight.writers.length} writers passed, the slowest in ${wait(slowest)}.${room}`]
+      : ["bad", preflight.obstacle],
+    ...preflight.warnings.map((warning) => ["warn", warning]),
+  ]);
+  if (preflight.obstacle === null && JSON.stringify(order) === JSON.stringify(readOrder())) {
+    approve({ ...order, if_version: plan.order - 1 });
+  }
+}
+
+async function start() {
+  const order = checked;
+  approve(null);
+  const { warnings = [] } = await call("POST", "/_log/switch", order);
+  report(warnings.map((warning) => ["warn", warning]));
+}
+
+async function steer({ action, order, step }) {
+  if (action !== "rollback" || confirm(`Return the shards of order ${order} to where it found them?`)) {
+    await call("POST", `/_log/switch/_${action}`, {
+      order: Number(order),
+      if_step: action === "resume" ? Number(step) : null,
+    });
+    report([]);
+  }
+}
+
+/** Calls `changed` after each action, so that its effect shows at once. */
+export function onAction(changed) {
+  const attempt = (action) => action.catch((error) => report([["bad", error.message]])).then(changed);
+  byId("order").addEventListener("input", () => approve(null));
+  byId("order").addEventListener("submit", (event) => {
+    event.preventDefault();
+    attempt(check());
+  });
+  byId("start").addEventListener("click", () => attempt(start()));
+  byId("plans").addEventListener("click", ({ target }) => target.dataset.action && attempt(steer(target.dataset)));
+}
+
+function describe({ state, shards, arrived, waves, released, pace }) {
+  const active = state === "running" || state === "paused";
+  return [
+    `${count(arrived)} of ${count(shards)} shards${state === "rolled_back" ? " are back" : ""}`,
+    active && waves.length > 1 && `wave ${released} of ${waves.length}`,
+    active && pace.max_p99_millis > 0 && `p99 ≤ ${count(pace.max_p99_millis)} ms`,
+    active && pace.max_refused_percent !== null && `refused ≤ ${pace.max_refused_percent}%`,
+  ]
+    .filter(Boolean)
+    .join(" · ");
+}
+
+function planCard(status, plan) {
+  const button = (action, label) =>
+    html("button", { type: "button", "data-action": action, "data-order": plan.order, "data-step": plan.step }, label);
+  const back = button("rollback", "Roll back");
+  const buttons = {
+    running: [button("pause", "Pause"), back],
+    paused: [button("resume", "Resume"), back],
+    done: [back],
+  };
+  const filled = html("div", { class: plan.state === "rolled_back" ? "yellow" : tint(status, plan.to) });
+  filled.style.width = `${(100 * plan.arrived) / Math.max(1, plan.shards)}%`;
+  return html(
+    "div",
+    { class: "plan" },
+    html(
+      "div",
+      { class: "heading" },
+      html("h3", {}, `Order ${plan.order} to ${plan.to}`),
+      html("span", { class: `pill ${plan.state}` }, plan.state.replace("_", " ")),
+    ),
+    html("div", { class: "bar" }, filled),
+    html("p", { class: "quiet" }, describe(plan)),
+    ...(plan.reason === "" ? [] : [html("p", { class: "warn" }, `Because ${plan.reason}.`)]),
+    html("div", { class: "buttons" }, ...(buttons[plan.state] ?? [])),
+  );
+}
+
+export function drawPlans(status) {
+  show(
+    byId("plans"),
+    status.switching.plans.map((plan) => planCard(status, plan)),
+  );
+  show(
+    byId("to"),
+    status.switching.backends.map(({ name }) => html("option", { value: name }, name)),
+  );
+}

@@ -1,0 +1,56 @@
+// The nodes, the consumers and the history.
+
+import { byId, clock, count, html, show, size } from "./dom.js";
+
+function dot({ name, liveness, waiting_for }) {
+  const waits = waiting_for === "" ? "" : `, and waits for ${waiting_for}`;
+  return html("span", {
+    class: liveness !== "up" ? "red" : waits ? "yellow" : "green",
+    role: "img",
+    title: `${name} is ${liveness}${waits}`,
+  });
+}
+
+export function drawTables(status, history) {
+  show(
+    byId("nodes"),
+    [...Map.groupBy(status.nodes, ({ role }) => role)].flatMap(([role, nodes]) => [
+      html("span", {}, role),
+      html("span", { class: "dots" }, ...nodes.map(dot)),
+      html(
+        "span",
+        { class: "quiet number" },
+        `${nodes.filter(({ liveness }) => liveness === "up").length} of ${nodes.length} up`,
+      ),
+    ]),
+  );
+  show(
+    byId("consumers"),
+    status.consumers
+      .toSorted((first, second) => second.held_bytes - first.held_bytes)
+      .map((consumer) =>
+        html(
+          "tr",
+          { title: consumer.indexer ? "As of its last snapshots" : "" },
+          html("td", {}, consumer.name),
+          ...[count(consumer.lag), size(consumer.held_bytes), size(consumer.overdue_bytes)].map((figure) =>
+            html("td", { class: "number" }, figure),
+          ),
+        ),
+      ),
+  );
+  show(
+    byId("history"),
+    history
+      .toReversed()
+      .map(({ at, by, order, what }) =>
+        html(
+          "tr",
+          {},
+          html("td", { class: "quiet whole", title: new Date(at / 1000).toISOString() }, clock(at / 1000)),
+          html("td", { class: "whole" }, by),
+          html("td", {}, order > 0 ? `#${order} ${what}` : what),
+        ),
+      ),
+  );
+}
