@@ -93,6 +93,10 @@ final class Lane {
         return new Attempt(this, part, round);
     }
 
+    boolean awaitsAnswer() {
+        return !sent.isEmpty();
+    }
+
     private @Nullable Part takeUnsent() {
         while (!unsent.isEmpty() && unsent.getFirst().settled) {
             unsent.removeFirst();

@@ -38,21 +38,22 @@ public final class Router {
 
     /** One message. Its entries share a writer and a timeout. */
     private final class Call {
-        final Address writer;
+        final Window window;
         final Duration timeout;
         final List<Lane.Attempt> attempts = new ArrayList<>();
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
 
-        Call(Address writer, Duration timeout) {
-            this.writer = writer;
+        Call(Window window, Duration timeout) {
+            this.window = window;
             this.timeout = timeout;
         }
 
         void add(Lane.Attempt attempt) {
             attempts.add(attempt);
             bytes += attempt.part().entry.size();
+            window.take(attempt);
         }
 
         void send() {
@@ -61,7 +62,7 @@ public final class Router {
             sentNs = loop.nowNs();
             calls.add(this);
             loop.when(
-                    network.call(writer, new Append(entries.array()), timeout, this::hear),
+                    network.call(window.writer, new Append(entries.array()), timeout, this::hear),
                     answers -> {
                         hear(answers);
                         finish(Failure.unknown("part of an answer was lost"));
@@ -74,6 +75,7 @@ public final class Router {
                 if (!answered.get(answers.entry(i))) {
                     answered.set(answers.entry(i));
                     Lane.Attempt attempt = attempts.get(answers.entry(i));
+                    release(attempt);
                     attempt.lane().answered(attempt, answers.verdict(i), answers.position(i), answers.timestamp(i));
                 }
             }
@@ -81,7 +83,17 @@ public final class Router {
 
         void finish(Failure failure) {
             calls.remove(this);
-            unanswered().forEach(attempt -> attempt.lane().failed(attempt, failure));
+            for (Lane.Attempt attempt : unanswered()) {
+                release(attempt);
+                attempt.lane().failed(attempt, failure);
+            }
+        }
+
+        void release(Lane.Attempt attempt) {
+            window.release(attempt);
+            if (window.hasLanesToLetIn()) {
+                flush.request();
+            }
         }
 
         List<Lane.Attempt> unanswered() {
@@ -101,6 +113,7 @@ public final class Router {
     private final ArrayDeque<Lane> scheduled = new ArrayDeque<>();
     private final Set<Lane> paused = new LinkedHashSet<>();
     private final Set<Call> calls = new LinkedHashSet<>();
+    private final Map<Address, Window> windows = new LinkedHashMap<>();
     private volatile Routes routes;
     private long lastPauseNs;
 
@@ -194,24 +207,42 @@ public final class Router {
 
     private void flush() {
         Map<Target, Call> filling = new LinkedHashMap<>();
+        for (Window window : List.copyOf(windows.values())) {
+            while (window.hasLanesToLetIn()) {
+                drain(window.letIn(), filling);
+            }
+        }
         for (int remaining = scheduled.size(); remaining > 0; remaining--) {
             Lane lane = scheduled.removeFirst();
             lane.scheduled = false;
-            Target target = new Target(routes.owners()[lane.shard], lane.flow.options.timeout());
-            for (Lane.Attempt attempt = lane.next(); attempt != null; attempt = lane.next()) {
-                if (target.writer() < 0) {
-                    lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
-                    break;
-                }
-                Call call = filling.computeIfAbsent(
-                        target, unused -> new Call(routes.writers().get(unused.writer()), unused.timeout()));
-                call.add(attempt);
-                if (call.bytes >= MESSAGE_BYTES) {
-                    filling.remove(target);
-                    call.send();
-                }
-            }
+            drain(lane, filling);
         }
         filling.values().forEach(Call::send);
+    }
+
+    private void drain(Lane lane, Map<Target, Call> filling) {
+        Routes current = routes;
+        Target target = new Target(current.owners()[lane.shard], lane.flow.options.timeout());
+        if (target.writer() < 0) {
+            Lane.Attempt attempt = lane.next();
+            if (attempt != null) {
+                lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
+            }
+            return;
+        }
+        Window window = windows.computeIfAbsent(current.writers().get(target.writer()), Window::new);
+        while (window.admits(lane)) {
+            Lane.Attempt attempt = lane.next();
+            if (attempt == null) {
+                return;
+            }
+            Call call = filling.computeIfAbsent(target, unused -> new Call(window, unused.timeout()));
+            call.add(attempt);
+            if (call.bytes >= MESSAGE_BYTES) {
+                filling.remove(target);
+                call.send();
+            }
+        }
+        window.keepWaiting(lane);
     }
 }

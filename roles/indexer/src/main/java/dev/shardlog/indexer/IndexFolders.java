@@ -37,7 +37,7 @@ public interface IndexFolders {
                     @Override
                     protected void handleMergeException(Throwable cause) {
                         // The failure has closed the writer, so the next refresh starts a rebuild.
-                        LoggerFactory.getLogger(IndexFolders.class).warn("a merge failed", cause);
+                        LoggerFactory.getLogger(IndexFolders.class).warn("a merge failed: {}", cause.toString());
                     }
                 };
                 // Room for several merges, so that a large one does not stall refreshes.

@@ -69,6 +69,6 @@ public final class ObjectStore {
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));
         }
-        return new Condition(node.waitingFor(), figures);
+        return new Condition(node.trouble(), figures);
     }
 }

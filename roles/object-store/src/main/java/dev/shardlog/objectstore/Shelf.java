@@ -65,6 +65,10 @@ final class Shelf {
     private long logBytes;
     private long otherBytes;
     private int turn;
+
+    /** The size of the last object that found no room; -1 once it would fit. */
+    private int refusedBytes = -1;
+
     private long usableBytes;
 
     /** Reads every file's header, so it blocks. */
@@ -76,6 +80,7 @@ final class Shelf {
         this.readers = lanes("store-read-");
         this.janitor = loop.worker("store-tidy");
         this.tidy = new Trigger(loop, Duration.ofMillis(50), this::deleteUnused);
+        loop.every(Duration.ofSeconds(1), this::checkRoom);
         for (String name : disk.list()) {
             if (name.endsWith(ObjectFile.DRAFT)) {
                 disk.delete(name);
@@ -192,11 +197,26 @@ final class Shelf {
                         throw Failure.unknown("'" + first.key() + "' was damaged on its way between nodes");
                     }
                     if (first.live() && disk.freeBytes() - contents.length < reserveBytes) {
+                        loop.execute(() -> refusedBytes = contents.length);
                         throw new Failure(Failure.Kind.OVERLOADED, "the object store's disk is full");
                     }
                     return ObjectFile.write(disk, name, entries, 0, contents);
                 })
                 .thenApply(this::index);
+    }
+
+    boolean isFull() {
+        return refusedBytes >= 0;
+    }
+
+    private void checkRoom() {
+        if (isFull()) {
+            loop.detach(janitor.run(disk::freeBytes).thenAccept(free -> {
+                if (free - refusedBytes >= reserveBytes) {
+                    refusedBytes = -1;
+                }
+            }));
+        }
     }
 
     /** Reads from the object that a key has now. Damage is noted, and is a failure. */

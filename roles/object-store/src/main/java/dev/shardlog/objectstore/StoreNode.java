@@ -32,6 +32,11 @@ final class StoreNode {
         return shelf;
     }
 
+    /** What an operator should know first; empty if all is well. */
+    String trouble() {
+        return shelf.isFull() ? "free disk space" : waitingFor();
+    }
+
     /** Why this node is not whole, in words for an operator; empty if it is. */
     String waitingFor() {
         if (!mender.waitingFor().isEmpty() || shelf.damaged().isEmpty()) {

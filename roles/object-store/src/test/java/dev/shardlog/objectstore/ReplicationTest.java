@@ -288,8 +288,12 @@ class ReplicationTest {
         }
         world.await(store.put(0, "a", 10_000));
         assertThat(failureOf(() -> world.await(store.put(0, "b", 10_000)))).hasMessageContaining("full");
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(store.nodes[0].trouble()).isEqualTo("free disk space");
         world.await(store.delete(0, List.of("a")));
         store.settle();
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(store.nodes[0].trouble()).isEmpty();
         world.await(store.put(0, "b", 10_000));
     }
 
