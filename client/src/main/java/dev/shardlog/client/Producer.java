@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class Producer implements AutoCloseable {
     public CompletableFuture<List<Ack>> append(List<Write> writes, AckListener listener) {
         Submission submission;
         try {
+            WriteRules.check(writes);
             submission = router.submit(writes, listener);
             reserve(submission.bytes);
         } catch (Failure refusal) {

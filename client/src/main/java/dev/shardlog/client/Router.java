@@ -7,6 +7,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -155,9 +156,20 @@ public final class Router {
      */
     public CompletableFuture<List<Ack>> appendNumbered(
             ProducerId producer, long sequence, List<Write> writes, Duration patience) {
+        try {
+            WriteRules.check(writes);
+        } catch (Failure refusal) {
+            return failedFuture(refusal);
+        }
+        return appendChecked(producer, sequence, writes, patience, (write, ack) -> {});
+    }
+
+    /** Like {@link #appendNumbered}, for a caller that has checked the writes, and wants each shard's acks as they come. */
+    public CompletableFuture<List<Ack>> appendChecked(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
         Submission submission;
         try {
-            submission = submit(writes, (write, ack) -> {});
+            submission = submit(writes, listener);
         } catch (Failure refusal) {
             return failedFuture(refusal);
         }

@@ -61,9 +61,9 @@ final class Submission {
     private final AckListener listener;
     private int unacked;
 
-    /** Checks and encodes the writes, on the caller's thread. */
+    /** Encodes writes that have passed {@link WriteRules}, on the caller's thread. */
     Submission(List<Write> writes, int shards, AckListener listener) {
-        WriteRules.check(writes);
+
         this.listener = listener;
         this.acks = new Ack[writes.size()];
         this.unacked = writes.size();

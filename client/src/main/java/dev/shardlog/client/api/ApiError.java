@@ -36,18 +36,6 @@ public record ApiError(Detail error, int status) {
         };
     }
 
-    /** For a call on an index, where OpenSearch has types of its own. */
-    public static ApiError aboutIndex(Failure failure) {
-        if (!failure.label().isEmpty()) {
-            return of(failure);
-        }
-        return switch (failure.kind()) {
-            case NOT_FOUND -> of(404, "index_not_found_exception", failure.getMessage());
-            case CONFLICT -> of(400, "resource_already_exists_exception", failure.getMessage());
-            default -> of(failure);
-        };
-    }
-
     /** Reads an error answer, which may come from a proxy and not be JSON at all. */
     static Failure failureOf(int status, byte[] body) {
         JsonNode error;

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The sizes and periods of a shard's log.
  *
- * @param producers how many producers a shard remembers
+ * @param producers how many producers a shard remembers; it also remembers half as many idempotency keys
  * @param producerIdle how long it remembers one that sends it nothing
  * @param checkpointEveryBytes the least that is logged between checkpoints, and so about what a takeover replays
  */

@@ -2,20 +2,26 @@ package dev.shardlog.log;
 
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Tells new entries from resends in one shard. It covers pending entries too, and a checkpoint leaves those out.
  *
+ * <p>An idempotency key is a producer with one request. Keys have a limit and a watermark of their own, so they can
+ * neither crowd out producers nor expire them.
+ *
  * <pre>
- * checkpoint: | as of position:8 | watermark:8 | producers:4 | producer...
+ * checkpoint: | as of position:8 | watermark:8 | producers:4 | producer... | keys' watermark:8, unless it is 0
  * producer:   | issued:8 | nonce:8 | receipts:4 | receipt...
  * receipt:    | sequence:8 | position:8 | timestamp:8 | checksum:4
  * </pre>
@@ -36,10 +42,13 @@ final class ProducerTable {
     private static final int RECEIPT_BYTES = 28;
 
     private final Map<ProducerId, ArrayDeque<Receipt>> histories = new HashMap<>();
+    private final Map<ProducerId, ArrayDeque<Receipt>> keys = new HashMap<>();
     private final LogTuning tuning;
 
     /** An unknown producer issued before this may be a forgotten one. */
     private long watermarkMicros;
+
+    private long keyWatermarkMicros;
 
     ProducerTable(LogTuning tuning) {
         this.tuning = tuning;
@@ -53,6 +62,7 @@ final class ProducerTable {
     static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint) {
         ProducerTable table = new ProducerTable(tuning);
         table.watermarkMicros = checkpoint.position(Long.BYTES).getLong();
+
         for (int producers = checkpoint.getInt(); producers > 0; producers--) {
             ArrayDeque<Receipt> history = table.historyOf(new ProducerId(checkpoint.getLong(), checkpoint.getLong()));
             for (int receipts = checkpoint.getInt(); receipts > 0; receipts--) {
@@ -65,13 +75,17 @@ final class ProducerTable {
                         0));
             }
         }
+        table.keyWatermarkMicros = checkpoint.hasRemaining() ? checkpoint.getLong() : 0;
         return table;
     }
 
     Match match(Entry entry) {
         ProducerId producer = entry.producer();
-        ArrayDeque<Receipt> history = histories.get(producer);
-        if (history == null && producer.issuedMicros() < watermarkMicros) {
+        ArrayDeque<Receipt> history = tableOf(producer).get(producer);
+        if (history == null
+                && (producer.isKey()
+                        ? -producer.issuedMicros() < keyWatermarkMicros
+                        : producer.issuedMicros() < watermarkMicros)) {
             return new Refused(Verdict.EXPIRED);
         }
         if (history == null || entry.sequence() > history.getLast().sequence) {
@@ -79,7 +93,7 @@ final class ProducerTable {
             if (entry.window() > 0 && entry.sequence() != last + 1) {
                 return new Refused(Verdict.OUT_OF_ORDER);
             }
-            return history == null && isFull() ? new Refused(Verdict.OVERLOADED) : FRESH;
+            return history == null && isFull(producer) ? new Refused(Verdict.OVERLOADED) : FRESH;
         }
         for (Receipt receipt : history) {
             if (receipt.sequence == entry.sequence() && receipt.checksum == entry.checksum()) {
@@ -97,7 +111,15 @@ final class ProducerTable {
 
     /** Whether enough producers are known that {@link #forget} should run before the table is full. */
     boolean isCrowded() {
+        return hasManyProducers() || keys.size() > maxKeys() * 7L / 8;
+    }
+
+    private boolean hasManyProducers() {
         return histories.size() > tuning.producers() * 7L / 8;
+    }
+
+    private int maxKeys() {
+        return tuning.producers() / 2;
     }
 
     /**
@@ -106,7 +128,8 @@ final class ProducerTable {
      */
     void forget(long released, long nowMicros) {
         long idleSince = nowMicros - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
-        int keep = isCrowded() ? tuning.producers() * 3 / 4 : Integer.MAX_VALUE;
+        forgetKeys(released, nowMicros);
+        int keep = hasManyProducers() ? tuning.producers() * 3 / 4 : Integer.MAX_VALUE;
         histories.entrySet().stream()
                 .filter(known -> known.getValue().getLast().position < released)
                 .filter(known -> known.getKey().issuedMicros() < nowMicros)
@@ -122,19 +145,43 @@ final class ProducerTable {
                 });
     }
 
+    /** A key is never forgotten early. A table that is full of them refuses new ones instead. */
+    private void forgetKeys(long released, long nowMicros) {
+        long loggedBefore = nowMicros - TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        keys.entrySet().removeIf(known -> {
+            Receipt receipt = known.getValue().getLast();
+            long issuedMicros = -known.getKey().issuedMicros();
+            // A claim has no issue time: once it is forgotten, its key is free again.
+            boolean isClaim =
+                    known.getKey().equals(ProducerId.claiming(known.getKey().nonce()));
+            boolean isOver = receipt.position < released
+                    && receipt.timestamp < loggedBefore
+                    && (isClaim || issuedMicros < loggedBefore);
+            if (isOver && !isClaim) {
+                keyWatermarkMicros = Math.max(keyWatermarkMicros, issuedMicros + 1);
+            }
+            return isOver;
+        });
+    }
+
     /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
     byte[] checkpoint(long asOf) {
-        int size = HEADER_BYTES;
-        for (ArrayDeque<Receipt> history : histories.values()) {
-            size += PRODUCER_BYTES + RECEIPT_BYTES * history.size();
+        int size = HEADER_BYTES + Long.BYTES;
+        List<Map.Entry<ProducerId, ArrayDeque<Receipt>>> all = new ArrayList<>(histories.entrySet());
+        all.addAll(keys.entrySet());
+        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : all) {
+            size += PRODUCER_BYTES + RECEIPT_BYTES * known.getValue().size();
         }
         ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
         int producers = 0;
-        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : histories.entrySet()) {
+        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : all) {
             if (known.getValue().getFirst().position < asOf) {
                 producers++;
                 put(out, known.getKey(), known.getValue(), asOf);
             }
+        }
+        if (keyWatermarkMicros != 0) {
+            out.putLong(keyWatermarkMicros);
         }
         size = out.position();
         out.rewind().putLong(asOf).putLong(watermarkMicros).putInt(producers);
@@ -156,11 +203,15 @@ final class ProducerTable {
         out.putInt(countAt, count);
     }
 
-    private boolean isFull() {
-        return histories.size() >= tuning.producers();
+    private boolean isFull(ProducerId newcomer) {
+        return tableOf(newcomer).size() >= (newcomer.isKey() ? maxKeys() : tuning.producers());
+    }
+
+    private Map<ProducerId, ArrayDeque<Receipt>> tableOf(ProducerId producer) {
+        return producer.isKey() ? keys : histories;
     }
 
     private ArrayDeque<Receipt> historyOf(ProducerId producer) {
-        return histories.computeIfAbsent(producer, unknown -> new ArrayDeque<>(2));
+        return tableOf(producer).computeIfAbsent(producer, unknown -> new ArrayDeque<>(2));
     }
 }

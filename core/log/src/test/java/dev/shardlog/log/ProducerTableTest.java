@@ -6,6 +6,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -71,6 +72,29 @@ class ProducerTableTest {
         ProducerTable after = restored(2);
         assertThat(after.match(entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
         assertThat(after.match(entry(new ProducerId(later, 3), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+    }
+
+    @Test
+    void keysFillATableOfTheirOwnAndExpireNoProducer() {
+        long later = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        for (int key = 0; key < 2; key++) {
+            table.add(entry(ProducerId.claiming(key), 1, 0), 2L * key, 500).released();
+            table.add(entry(ProducerId.claimed(key, 500), 1, 0), 2L * key + 1, 500)
+                    .released();
+        }
+        table.forget(4, 600);
+        ProducerTable full = restored(4);
+        assertThat(full.match(entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(full.match(entry(ProducerId.claiming(2), 1, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
+        assertThat(full.match(entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+
+        table.forget(4, later);
+        ProducerTable after = restored(4);
+        assertThat(after.match(entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(after.match(entry(ProducerId.claimed(1, 500), 1, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
+        assertThat(after.match(entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
     }
 
     @Test

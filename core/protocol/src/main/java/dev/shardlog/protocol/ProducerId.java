@@ -13,8 +13,23 @@ public record ProducerId(long issuedMicros, long nonce) {
         return new ProducerId(loop.wallMicros(), loop.random().nextLong());
     }
 
+    /** The id under which an idempotency key's first request is logged. A second one is then a resend or a conflict. */
+    public static ProducerId claiming(long keyHash) {
+        return new ProducerId(-Long.MAX_VALUE, keyHash);
+    }
+
+    /** The id of the writes that follow a claim, which the claim's timestamp issues. */
+    public static ProducerId claimed(long keyHash, long claimMicros) {
+        return new ProducerId(-claimMicros, keyHash);
+    }
+
+    /** Whether it stands for an idempotency key. Then {@code issuedMicros} is the issue time's negative. */
+    public boolean isKey() {
+        return issuedMicros < 0;
+    }
+
     public static ProducerId parse(String text) {
-        if (!text.matches("[0-9a-f]{32}")) {
+        if (!text.matches("[0-7][0-9a-f]{31}")) {
             throw Failure.invalid("'" + text + "' is not a producer; get one from POST /_log/producers");
         }
         return new ProducerId(HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));

@@ -33,7 +33,6 @@ public final class WriteRules {
         if (writes.size() > Limits.REQUEST_WRITES) {
             throw tooLarge("a request", writes.size(), Limits.REQUEST_WRITES, "writes");
         }
-        long bytes = 0;
         String checkedIndex = null;
         for (Write write : writes) {
             if (!write.index().equals(checkedIndex)) {
@@ -42,8 +41,12 @@ public final class WriteRules {
             }
             checkId(write.id());
             checkDocument(write);
-            bytes += Entry.maxSizeOf(write);
         }
+        checkSize(writes);
+    }
+
+    public static void checkSize(List<Write> writes) {
+        long bytes = writes.stream().mapToLong(Entry::maxSizeOf).sum();
         if (bytes > Limits.REQUEST_BYTES) {
             throw tooLarge("a request", bytes, Limits.REQUEST_BYTES, "bytes");
         }
@@ -61,7 +64,7 @@ public final class WriteRules {
         }
     }
 
-    private static void checkId(String id) {
+    public static void checkId(String id) {
         byte[] bytes = id.getBytes(UTF_8);
         if (bytes.length == 0 || bytes.length > Limits.ID_BYTES) {
             throw Failure.invalid("an id must have 1 to " + Limits.ID_BYTES + " bytes, not " + bytes.length);
@@ -71,7 +74,7 @@ public final class WriteRules {
         }
     }
 
-    private static void checkDocument(Write write) {
+    public static void checkDocument(Write write) {
         byte[] doc = write.doc();
         if (write.op() == Op.DELETE) {
             if (doc.length > 0) {

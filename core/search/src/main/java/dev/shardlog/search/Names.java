@@ -29,6 +29,8 @@ public final class Names {
     /** Deleted names count too. If the count could fall, replicas could disagree on whether an index had room. */
     public static final int MAX_NAMES = 50_000;
 
+    static final String FULL =
+            "the cluster has used " + MAX_NAMES + " names of indexes and aliases, which is the limit";
     static final String NAMES = "names/";
     static final String CLEARING = "clearing/";
     private static final String TURN = "names-turn";
@@ -97,7 +99,7 @@ public final class Names {
         }
         boolean full =
                 !state.values().containsKey(NAMES + name) && state.values(NAMES).size() >= MAX_NAMES;
-        return full ? "the cluster has used " + MAX_NAMES + " names of indexes and aliases, which is the limit" : null;
+        return full ? FULL : null;
     }
 
     /** Adds to a command what creating an index needs. */

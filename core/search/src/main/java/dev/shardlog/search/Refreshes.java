@@ -43,6 +43,6 @@ final class Refreshes {
                             Map.of(KEY, Wire.encode(raised)),
                             List.of()));
                 })
-                .exceptionally(SearchClient::retryConflict);
+                .exceptionally(Access::retryConflict);
     }
 }

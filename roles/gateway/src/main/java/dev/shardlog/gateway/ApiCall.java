@@ -5,18 +5,37 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A request that has found its route. Each accessor refuses a value that is not of its type. */
-record ApiCall(Principal caller, Map<String, String> variables, Map<String, String> query, String accept, byte[] body) {
+record ApiCall(
+        Principal caller, Map<String, String> variables, Map<String, String> query, HttpHeaders headers, byte[] body) {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
 
     /** The part of the path that the route calls {@code {name}}. */
     String variable(String name) {
         return requireNonNull(variables.get("{" + name + "}"));
+    }
+
+    /** Null if the route has no such part. */
+    @Nullable
+    String optional(String name) {
+        return variables.get("{" + name + "}");
+    }
+
+    @Nullable
+    String header(String name) {
+        return headers.get(name);
+    }
+
+    /** A list of names and patterns; every index if the path has none. */
+    String indexes() {
+        return variables.getOrDefault("{index}", "_all");
     }
 
     String index() {

@@ -91,7 +91,7 @@ record AppendRequest(ProducerId producer, long sequence, List<Write> writes) {
     }
 
     /** Null counts as absent, which is how many serializers write a delete. */
-    private static byte @Nullable [] doc(byte[] body, JsonParser parser) {
+    static byte @Nullable [] doc(byte[] body, JsonParser parser) {
         if (parser.currentToken() == JsonToken.VALUE_NULL) {
             return null;
         }

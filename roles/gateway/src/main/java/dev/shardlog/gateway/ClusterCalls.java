@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.client.AckListener;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.protocol.Ack;
@@ -23,6 +24,10 @@ interface ClusterCalls {
      * {@code patience} is spent. Any thread may call, and does the encoding.
      */
     CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);
+
+    /** Like {@link #append}, without the check. The listener hears, on the loop, of each write that is durable. */
+    CompletableFuture<List<Ack>> appendChecked(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener);
 
     /** Records from exactly {@code from}, or none after {@code wait}. Any thread may decode them. */
     CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait);

@@ -15,7 +15,22 @@ import java.util.concurrent.CompletableFuture;
 
 /** The cluster's health and its nodes. */
 final class ClusterEndpoints {
-    record About(String name, String clusterName, String clusterUuid, String tagline) {}
+    record About(String name, String clusterName, String clusterUuid, Dialect version, String tagline) {}
+
+    /** The API that this one is a subset of. OpenSearch's clients require every one of these fields. */
+    record Dialect(
+            String distribution,
+            String number,
+            String buildType,
+            String buildHash,
+            String buildDate,
+            boolean buildSnapshot,
+            String luceneVersion,
+            String minimumWireCompatibilityVersion,
+            String minimumIndexCompatibilityVersion) {}
+
+    private static final Dialect DIALECT =
+            new Dialect("opensearch", "3.5.0", "shardlog", "unknown", "unknown", false, "10", "3.5.0", "3.5.0");
 
     private final String node;
     private final Metadata metadata;
@@ -42,7 +57,8 @@ final class ClusterEndpoints {
     /** It asks nobody, so clients use it to tell a hung node from a slow request. */
     CompletableFuture<Reply> about(ApiCall call) {
         String id = metadata.state().settings().id();
-        return completedFuture(Replies.ok(new About(node, "shardlog", id, "The search database whose log moves")));
+        return completedFuture(
+                Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves")));
     }
 
     CompletableFuture<Reply> health(ApiCall call) {

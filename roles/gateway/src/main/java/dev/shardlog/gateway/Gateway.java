@@ -15,6 +15,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
+import dev.shardlog.search.IndexClient;
 import dev.shardlog.search.SearchClient;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,8 @@ public final class Gateway implements HttpServer.Handler {
     private final Offload offload;
     private final Metrics metrics;
     private final Console console = new Console();
-    private final RouteTable routes = new RouteTable();
+    private final Gzip gzip;
+    private final RouteTable routes;
 
     /** Call this on {@code loop}, where everything that is passed must live. */
     public static Gateway connect(
@@ -49,9 +51,11 @@ public final class Gateway implements HttpServer.Handler {
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
         this.tokens = new TokenBook(token, metadata);
         this.offload = new Offload(loop);
+        this.gzip = new Gzip(offload, LIMITS);
+        this.routes = new RouteTable(offload, gzip);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.metrics = new Metrics(loop, surveyor, offload);
-        WriteEndpoints writes = new WriteEndpoints(loop, cluster, offload);
+        WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
         Operators operators = new Operators(loop, metadata);
@@ -59,7 +63,7 @@ public final class Gateway implements HttpServer.Handler {
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
         ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators);
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
-        SearchEndpoints documents = new SearchEndpoints(metadata, search);
+        SearchEndpoints replicas = new SearchEndpoints(search);
 
         routes.add("GET /", nodes::about);
         routes.add("GET /metrics", metrics::scrape);
@@ -82,7 +86,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("GET /_log/history", plans::history);
         routes.addWithBody("PUT /_log/backends/{backend}/_fallback", plans::exclude);
         routes.add("GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
-        routes.add("GET /_log/shards/{shard}/_digest", documents::digest);
+        routes.add("GET /_log/shards/{shard}/_digest", replicas::digest);
 
         routes.add("GET /_log/consumers", consumers::list);
         routes.add("PUT /_log/consumers/{name}", consumers::register);
@@ -92,11 +96,11 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("POST /_log/producers", writes::newProducer);
         routes.addWithBody("POST /{index}/_append", writes::append);
 
-        routes.addWithBody("PUT /{index}", documents::createIndex);
-        routes.add("GET /{index}/_mapping", documents::mapping);
-        routes.add("GET /{index}/_doc/{id}", documents::get);
-        routes.addWithBody("GET,POST /{index}/_mget", documents::getMany);
-        routes.add("GET,POST /{index}/_refresh", documents::refresh);
+        routes.add("GET,POST /_refresh", replicas::refresh);
+        routes.add("GET,POST /{index}/_refresh", replicas::refresh);
+        IndexEndpoints.addTo(routes, new IndexClient(search.documents(), cluster::append));
+        new GetEndpoints(search.documents(), offload).addTo(routes);
+        new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
         new QueryEndpoints(loop, search.searching(), offload).addTo(routes);
     }
 
@@ -137,6 +141,7 @@ public final class Gateway implements HttpServer.Handler {
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))
+                .thenCompose(reply -> gzip.deflated(request, reply))
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
     }
 

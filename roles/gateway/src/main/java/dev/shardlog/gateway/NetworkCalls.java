@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.client.AckListener;
 import dev.shardlog.client.Router;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.MetadataClient;
@@ -45,6 +46,12 @@ final class NetworkCalls implements ClusterCalls {
     public CompletableFuture<List<Ack>> append(
             ProducerId producer, long sequence, List<Write> writes, Duration patience) {
         return router.appendNumbered(producer, sequence, writes, patience);
+    }
+
+    @Override
+    public CompletableFuture<List<Ack>> appendChecked(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
+        return router.appendChecked(producer, sequence, writes, patience, listener);
     }
 
     @Override

@@ -55,18 +55,14 @@ final class QueryEndpoints {
 
     private CompletableFuture<Reply> search(ApiCall call) {
         return searching
-                .search(indexesOf(call), new SearchParameters(call.query()), call.body())
+                .search(call.indexes(), new SearchParameters(call.query()), call.body())
                 .thenApply(reply -> Replies.json(reply.status(), reply.json()));
     }
 
     private CompletableFuture<Reply> count(ApiCall call) {
         return searching
-                .count(indexesOf(call), new SearchParameters(call.query()), call.body())
+                .count(call.indexes(), new SearchParameters(call.query()), call.body())
                 .thenApply(reply -> Replies.json(reply.status(), reply.json()));
-    }
-
-    private static String indexesOf(ApiCall call) {
-        return call.variables().getOrDefault("{index}", "_all");
     }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
@@ -103,7 +99,7 @@ final class QueryEndpoints {
     }
 
     private static Item itemOf(ApiCall call, byte[] header, byte[] body) {
-        String indexes = indexesOf(call);
+        String indexes = call.indexes();
         Map<String, String> parameters = new TreeMap<>(call.query());
         JsonNode json = new String(header, UTF_8).isBlank()
                 ? StrictJson.MAPPER.createObjectNode()

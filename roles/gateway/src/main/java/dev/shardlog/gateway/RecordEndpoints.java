@@ -48,7 +48,7 @@ final class RecordEndpoints {
         long from = call.number("from", 0, shard.chain().head());
         int limit = (int) Math.min(MAX_LIMIT, call.number("limit", 1, DEFAULT_LIMIT));
         Duration wait = call.duration("wait", MAX_WAIT);
-        boolean packed = call.accept().contains(LogPage.MEDIA_TYPE);
+        boolean packed = call.headers().get("Accept", "").contains(LogPage.MEDIA_TYPE);
         if (reads == MAX_READS) {
             throw new Failure(Failure.Kind.OVERLOADED, "the node has " + MAX_READS + " reads of the log open");
         }
@@ -94,6 +94,9 @@ final class RecordEndpoints {
                 .writeStringProperty("index", write.index())
                 .writeStringProperty("op", write.op().label())
                 .writeStringProperty("id", write.id());
+        if (write.conditions().length > 0) {
+            out.writeBinaryProperty("conditions_base64", write.conditions());
+        }
         // Writers log what a binary client sends without parsing it, so a doc may hold anything.
         if (write.doc().length > 0 && StrictJson.isObject(write.doc())) {
             out.writeName("doc").writeRawValue(new String(write.doc(), UTF_8));

@@ -7,6 +7,7 @@ import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -18,6 +19,10 @@ final class Replies {
 
     static Reply json(int status, byte[] body) {
         return Reply.of(status, JSON, body);
+    }
+
+    static CompletableFuture<Reply> of(CompletableFuture<dev.shardlog.search.Reply> answer) {
+        return answer.thenApply(reply -> json(reply.status(), reply.json()));
     }
 
     static Reply ok(Object value) {
@@ -40,6 +45,15 @@ final class Replies {
         Map<String, String> headers = new TreeMap<>(reply.headers());
         headers.put(name, value);
         return new Reply(reply.status(), headers, reply.body());
+    }
+
+    /** An error is left whole. */
+    static Reply filtered(Reply reply, FilterPath filter) {
+        return !JSON.equals(reply.headers().get("Content-Type"))
+                        || (reply.status() >= 400
+                                && ApiJson.MAPPER.readTree(reply.body()).has("error"))
+                ? reply
+                : new Reply(reply.status(), reply.headers(), filter.apply(reply.body()));
     }
 
     /** The same answer, laid out for people. */

@@ -6,6 +6,7 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Principal.Right;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 /** Finds a request's endpoint. A parameter or a body that the endpoint does not take is refused, never ignored. */
 final class RouteTable {
     private static final String PRETTY = "pretty";
+    private static final String FILTER_PATH = "filter_path";
 
     /** Answers a request. It refuses by throwing a {@link Failure}, or by failing with one. */
     interface Endpoint {
@@ -49,13 +51,21 @@ final class RouteTable {
         /** Names that start with an underscore belong to the API, so they are never taken for an index. */
         private static boolean fits(String part, String requested) {
             return part.startsWith("{")
-                    ? !requested.isEmpty() && !(part.equals("{index}") && requested.startsWith("_"))
+                    ? !requested.isEmpty()
+                            && !(part.equals("{index}") && requested.startsWith("_") && !requested.equals("_all"))
                     : part.equals(requested);
         }
     }
 
     private final List<Route> routes = new ArrayList<>();
     private final Map<String, List<Right>> rights = new TreeMap<>();
+    private final Offload offload;
+    private final Gzip gzip;
+
+    RouteTable(Offload offload, Gzip gzip) {
+        this.offload = offload;
+        this.gzip = gzip;
+    }
 
     /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
     void add(String route, Endpoint endpoint, String... parameters) {
@@ -110,28 +120,34 @@ final class RouteTable {
         return new Match("unsupported", pretty, () -> completedFuture(reply));
     }
 
-    private static CompletableFuture<Reply> call(
-            Route route, Target target, HttpServer.Call request, Principal caller) {
+    private CompletableFuture<Reply> call(Route route, Target target, HttpServer.Call request, Principal caller) {
         for (String parameter : target.query().keySet()) {
-            if (!parameter.equals(PRETTY) && !route.parameters().contains(parameter)) {
+            if (!parameter.equals(PRETTY)
+                    && !parameter.equals(FILTER_PATH)
+                    && !route.parameters().contains(parameter)) {
                 throw Failure.invalid("the parameter '" + parameter + "' is not supported on " + route.path()
                         + (route.parameters().isEmpty()
                                 ? ""
                                 : ", which takes " + String.join(", ", route.parameters())));
             }
         }
-        String encoding = request.headers().get("Content-Encoding", "identity");
-        if (request.body().length > 0 && !encoding.equalsIgnoreCase("identity")) {
-            throw Failure.invalid("Content-Encoding '" + encoding + "' is not supported");
-        }
-        if (!route.takesBody() && request.body().length > 0) {
-            JsonBody.parse(request.body());
-        }
         Map<String, String> variables = new TreeMap<>();
         for (int i = 0; i < route.parts().size(); i++) {
             variables.put(route.parts().get(i), target.path().get(i));
         }
-        String accept = request.headers().get("Accept", "");
-        return route.endpoint().answer(new ApiCall(caller, variables, target.query(), accept, request.body()));
+
+        FilterPath filter = target.query().containsKey(FILTER_PATH)
+                ? FilterPath.parse(target.query().get(FILTER_PATH))
+                : null;
+        return gzip.inflated(request, body -> {
+                    if (!route.takesBody() && body.length > 0) {
+                        JsonBody.parse(body);
+                    }
+                    return route.endpoint()
+                            .answer(new ApiCall(caller, variables, target.query(), request.headers(), body));
+                })
+                .thenCompose(reply -> filter == null
+                        ? completedFuture(reply)
+                        : offload.run(reply.body().length, () -> Replies.filtered(reply, filter)));
     }
 }

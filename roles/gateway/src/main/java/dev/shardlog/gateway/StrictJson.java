@@ -30,7 +30,12 @@ final class StrictJson {
     /** Runs {@code reader} with the parser on the start of the object, which it must read to its end. */
     static <T> T readObject(byte[] json, Function<JsonParser, T> reader) {
         checkUtf8(json);
-        try (JsonParser parser = MAPPER.createParser(json)) {
+        return readUtf8Object(json, 0, json.length, reader);
+    }
+
+    /** Like {@link #readObject}, for part of some bytes that have passed {@link #checkUtf8}. */
+    static <T> T readUtf8Object(byte[] json, int offset, int length, Function<JsonParser, T> reader) {
+        try (JsonParser parser = MAPPER.createParser(json, offset, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw Failure.invalid("the body must be a JSON object");
             }
@@ -59,7 +64,7 @@ final class StrictJson {
     }
 
     /** The parser alone would let overlong forms and encoded surrogates through. */
-    private static void checkUtf8(byte[] bytes) {
+    static void checkUtf8(byte[] bytes) {
         CharsetDecoder decoder = UTF_8.newDecoder();
         ByteBuffer in = ByteBuffer.wrap(bytes);
         CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length, 4096));

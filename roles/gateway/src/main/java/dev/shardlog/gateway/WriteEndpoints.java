@@ -2,10 +2,13 @@ package dev.shardlog.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.search.Names;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +22,13 @@ final class WriteEndpoints {
     private static final int ACK_BYTES = 64;
 
     private final Loop loop;
+    private final Metadata metadata;
     private final ClusterCalls cluster;
     private final Offload offload;
 
-    WriteEndpoints(Loop loop, ClusterCalls cluster, Offload offload) {
+    WriteEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, Offload offload) {
         this.loop = loop;
+        this.metadata = metadata;
         this.cluster = cluster;
         this.offload = offload;
     }
@@ -36,6 +41,10 @@ final class WriteEndpoints {
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     CompletableFuture<Reply> append(ApiCall call) {
         String index = call.index();
+        if (Names.isAlias(metadata.state(), index)) {
+            throw Failure.invalid("[" + index
+                    + "] is an alias, and _append needs an index, because a resend must go where its original went");
+        }
         return offload.run(call.body().length, () -> {
                     AppendRequest request = AppendRequest.parse(index, call.body());
                     return cluster.append(request.producer(), request.sequence(), request.writes(), PATIENCE);

@@ -2,6 +2,7 @@ package dev.shardlog.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.client.AckListener;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
@@ -210,6 +211,15 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                     return holdAppends ? answer : completedFuture(acks);
                 })
                 .thenCompose(Function.identity());
+    }
+
+    @Override
+    public CompletableFuture<List<Ack>> appendChecked(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
+        return append(producer, sequence, writes, patience).thenApply(acks -> {
+            IntStream.range(0, acks.size()).forEach(write -> listener.acked(write, acks.get(write)));
+            return acks;
+        });
     }
 
     @Override

@@ -94,8 +94,8 @@ class RoutingTest {
     @Test
     void documentCallsCheckTheirNames() {
         served.get("/Things/_search").isRefusal(400, "invalid index name");
-        served.send("POST", "/things/_mget", "{'ids': [1]}").isRefusal(400, "array of strings");
-        served.send("POST", "/things/_mget", "{'ids': []}").isRefusal(400, "1 to 200");
+        served.send("POST", "/things/_mget", "{'ids': [[]]}").isRefusal(400, "needs a string");
+        served.send("POST", "/things/_mget", "{'ids': []}").isRefusal(400, "1 to 10000");
         served.get("/_log/shards/9/_digest").isRefusal(404, "no shard 9");
     }
 }

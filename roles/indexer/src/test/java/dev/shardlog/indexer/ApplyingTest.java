@@ -45,8 +45,8 @@ class ApplyingTest {
         rig.append(Write.upsert("shop", "a", "{\"n\":9007199254740993,\"p\":0.1}"));
         rig.append(Write.add("shop", "a", "{\"n\":2,\"p\":0.2,\"new\":-3}"));
         rig.append(Write.add("shop", "a", "{\"p\":1e999999999}"));
-        assertThat(new String(rig.world.await(rig.client.get("shop", "a")).json(), UTF_8))
-                .contains("\"_source\":{\"n\":9007199254740995,\"p\":0.3,\"new\":-3}");
+        assertThat(new String(rig.document("shop", "a").source(), UTF_8))
+                .isEqualTo("{\"n\":9007199254740995,\"p\":0.3,\"new\":-3}");
     }
 
     @Test

@@ -21,7 +21,7 @@ class MappingTest {
                 {"s": "2027", "n": [null, 1, 2.5], "f": 1.5, "b": true, "d": "2027-01-05T10:00:00Z",
                  "o": [{"x": 1}], "p.q": 2, "empty": {}, "none": null, "nothing": []}"""));
         rig.refresh("shop");
-        assertThat(rig.await(rig.client.mapping("shop")).at("/shop/mappings/properties"))
+        assertThat(rig.await(rig.indexes.mapping("shop")).at("/shop/mappings/properties"))
                 .isEqualTo(Rig.JSON.readTree("""
                         {"s": {"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}},
                          "n": {"type": "long"}, "f": {"type": "float"}, "b": {"type": "boolean"}, "d": {"type": "date"},
@@ -51,7 +51,7 @@ class MappingTest {
             }
             rig.refresh("shop");
             assertThat(rig.conflicts).as("proposals that lost").isPositive();
-            String type = rig.await(rig.client.mapping("shop"))
+            String type = rig.await(rig.indexes.mapping("shop"))
                     .at("/shop/mappings/properties/v/type")
                     .asString("object");
             winners.add(type);
@@ -119,6 +119,6 @@ class MappingTest {
         assertThatThrownBy(() -> rig.get("c", "x")).hasMessage("no such index [c]");
         assertThatThrownBy(() -> rig.refresh("c")).hasMessage("no such index [c]");
         rig.create("c", "{}");
-        assertThat(rig.world.await(rig.client.get("c", "x")).status()).isEqualTo(404);
+        assertThat(rig.document("c", "x")).isNull();
     }
 }

@@ -9,12 +9,15 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
+import dev.shardlog.search.Document;
+import dev.shardlog.search.IndexClient;
 import dev.shardlog.search.Reply;
 import dev.shardlog.search.SearchClient;
 import dev.shardlog.search.SearchParameters;
@@ -34,6 +37,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Real indexers and a real search client in a simulated world, over a log in lists that cleanup trims eagerly. */
 final class Rig {
@@ -51,8 +55,11 @@ final class Rig {
     final Map<String, MemoryFolders> disks = new TreeMap<>();
     final Model model = new Model();
     final SearchClient client;
+    final IndexClient indexes;
+    final Set<Integer> unwritable = new HashSet<>();
     ClusterState state;
     IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 2, 4096);
+    long nowMicros;
     int conflicts;
     int goneReads;
 
@@ -66,6 +73,10 @@ final class Rig {
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
         SimNode gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
+        indexes = new IndexClient(
+                client.documents(),
+                (producer, sequence, writes, patience) ->
+                        gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(writes)));
     }
 
     Rig startAll() {
@@ -147,7 +158,24 @@ final class Rig {
     void append(Write write) {
         List<LogRecord> records = log.get(write.shard(log.size()));
         model.apply(write, records.size());
-        records.add(new LogRecord(records.size(), 0, write));
+        records.add(new LogRecord(records.size(), nowMicros, write));
+    }
+
+    /** Bypasses the model, and logs what it can even if some shard is unwritable. */
+    List<Ack> appendAll(List<Write> writes) {
+        List<Ack> acks = new ArrayList<>();
+        for (Write write : writes) {
+            int shard = write.shard(log.size());
+            if (!unwritable.contains(shard)) {
+                Ack ack = new Ack(shard, log.get(shard).size(), nowMicros);
+                log.get(shard).add(new LogRecord(ack.position(), nowMicros, write));
+                acks.add(ack);
+            }
+        }
+        if (acks.size() < writes.size()) {
+            throw Failure.retryable("a shard is unwritable");
+        }
+        return acks;
     }
 
     JsonNode await(CompletableFuture<Reply> reply) {
@@ -155,7 +183,17 @@ final class Rig {
     }
 
     JsonNode get(String index, String id) {
-        return await(client.get(index, id));
+        Document document = document(index, id);
+        ObjectNode json = JSON.createObjectNode().put("found", document != null);
+        return document == null
+                ? json
+                : json.put("_version", document.version())
+                        .put("_seq_no", document.seqNo())
+                        .set("_source", JSON.readTree(document.source()));
+    }
+
+    Document document(String index, String id) {
+        return world.await(client.documents().get(index, id)).document();
     }
 
     JsonNode search(String index, String request) {
@@ -174,7 +212,7 @@ final class Rig {
     }
 
     void create(String index, String properties) {
-        await(client.createIndex(index, ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8)));
+        await(indexes.create(index, ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8)));
     }
 
     /** Checks gets and a search against the model, and the replicas against each other. */

@@ -1,0 +1,115 @@
+package dev.shardlog.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.search.DocumentClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** OpenSearch's ways to write documents. */
+final class ActionEndpoints {
+    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final int ITEM_BYTES = 200;
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final DocumentClient documents;
+    private final ActionWriter writer;
+    private final Offload offload;
+
+    ActionEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, DocumentClient documents, Offload offload) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.documents = documents;
+        this.writer = new ActionWriter(loop, cluster, documents, offload);
+        this.offload = offload;
+    }
+
+    void addTo(RouteTable routes) {
+        List<String> common = List.of("refresh", "timeout");
+        List<String> compared = with(common, List.of("if_seq_no", "if_primary_term"));
+        List<String> versioned = with(compared, List.of("version", "version_type"));
+        List<String> indexing = with(versioned, List.of("op_type"));
+        routes.addWithBody("POST,PUT /_bulk", this::bulk, common.toArray(String[]::new));
+        routes.addWithBody("POST,PUT /{index}/_bulk", this::bulk, common.toArray(String[]::new));
+        routes.addWithBody("POST /{index}/_doc", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+        routes.addWithBody(
+                "POST,PUT /{index}/_doc/{id}", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+        routes.addWithBody(
+                "POST,PUT /{index}/_create/{id}",
+                call -> one(Action.Verb.CREATE, call),
+                versioned.toArray(String[]::new));
+        routes.addWithBody(
+                "POST /{index}/_update/{id}",
+                call -> one(Action.Verb.UPDATE, call),
+                with(with(compared, List.of("retry_on_conflict")), SourceOptions.PARAMETERS)
+                        .toArray(String[]::new));
+        routes.add(
+                "DELETE /{index}/_doc/{id}", call -> one(Action.Verb.DELETE, call), versioned.toArray(String[]::new));
+    }
+
+    private static List<String> with(List<String> some, List<String> more) {
+        return Stream.concat(some.stream(), more.stream()).toList();
+    }
+
+    private CompletableFuture<Reply> one(Action.Verb verb, ApiCall call) {
+        byte[] body = verb == Action.Verb.DELETE ? new byte[0] : call.body();
+        if (verb != Action.Verb.DELETE && body.length == 0) {
+            throw verb == Action.Verb.UPDATE
+                    ? Action.invalid("doc is missing")
+                    : Failure.invalid("request body is required").as("parse_exception");
+        }
+        return write(
+                call,
+                () -> {
+                    StrictJson.checkUtf8(body);
+                    return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
+                },
+                (items, context) -> DocumentJson.single(items.getFirst(), context));
+    }
+
+    private CompletableFuture<Reply> bulk(ApiCall call) {
+        long startNs = loop.nowNs();
+        return write(
+                call,
+                () -> BulkBody.parse(call.body(), call.optional("index")),
+                (items, context) ->
+                        DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs)));
+    }
+
+    private CompletableFuture<Reply> write(
+            ApiCall call, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
+        String refresh = call.query().getOrDefault("refresh", "false");
+        if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
+            throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
+        }
+        Duration patience = call.query().containsKey("timeout")
+                ? call.duration("timeout", LONGEST_TIMEOUT)
+                : WriteEndpoints.PATIENCE;
+        IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
+        return offload.run(
+                        call.body().length,
+                        () -> parse.get().stream().map(Item::new).toList())
+                .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, patience, call.body().length))
+                        .thenCompose(acks -> refresh.equals("false")
+                                ? completedFuture(true)
+                                : documents.reveal(acks).handle((done, error) -> error == null))
+                        .thenCompose(confirmed -> {
+                            DocumentJson.Context context = new DocumentJson.Context(
+                                    metadata.state().shard(0).replicas().size(),
+                                    refresh.isEmpty() || refresh.equals("true"),
+                                    !confirmed);
+                            return offload.run((long) ITEM_BYTES * items.size(), () -> render.apply(items, context));
+                        }));
+    }
+}

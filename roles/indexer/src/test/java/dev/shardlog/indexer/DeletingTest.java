@@ -1,0 +1,129 @@
+package dev.shardlog.indexer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class DeletingTest {
+    private static final int SHARDS = 4;
+
+    private final Rig rig = new Rig(1, SHARDS, 2).startAll();
+
+    private void fill(String index, int documents, String doc) {
+        rig.appendAll(IntStream.range(0, documents)
+                .mapToObj(i -> Write.upsert(index, "id-" + i, doc))
+                .toList());
+    }
+
+    private void delete(String index) {
+        rig.await(rig.indexes.delete(index, false));
+    }
+
+    private void aliases(String actions) {
+        rig.await(rig.indexes.changeAliases(
+                ("{'actions':[" + actions + "]}").replace('\'', '"').getBytes(UTF_8)));
+    }
+
+    private void assertReplicasHold(long documents) {
+        long held = 0;
+        for (int shard = 0; shard < SHARDS; shard++) {
+            JsonNode digest = rig.await(rig.client.digest(shard));
+            assertThat(digest.get("agree").booleanValue()).as("%s", digest).isTrue();
+            held += digest.at("/replicas/0/documents").longValue();
+        }
+        assertThat(held).isEqualTo(documents);
+    }
+
+    @Test
+    void aReplicaThatSleptThroughThreeGenerationsEndsUpWithTheLast() {
+        fill("shop", 30, "{\"v\":1}");
+        rig.refresh("shop");
+        rig.nodes.get("indexer-2").kill();
+        delete("shop");
+        assertThatThrownBy(() -> rig.get("shop", "id-0")).hasMessage("no such index [shop]");
+        fill("shop", 20, "{\"v\":\"text\"}");
+        delete("shop");
+        rig.create("shop", "{\"v\":{\"type\":\"boolean\"}}");
+        fill("shop", 10, "{\"v\":true}");
+
+        rig.restart("indexer-2", new MemoryFolders());
+        rig.awaitReady();
+        assertReplicasHold(10);
+        assertThat(rig.state.values("fields/")).hasSize(1);
+        assertThat(rig.document("shop", "id-3").version()).isOne();
+        assertThat(rig.document("shop", "id-15")).isNull();
+    }
+
+    @Test
+    void aShardsGenerationOutlivesTheDropInTheLog() {
+        fill("shop", 30, "{\"v\":1}");
+        delete("shop");
+        rig.awaitCleanup();
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.restart("indexer-2", new MemoryFolders());
+        fill("shop", 12, "{\"v\":\"text\"}");
+        rig.awaitReady();
+
+        rig.refresh("shop");
+        assertThat(rig.count("shop", "{\"match\":{\"v\":\"text\"}}")).isEqualTo(12);
+        assertReplicasHold(12);
+    }
+
+    @Test
+    void aDeletionThatAShardHeldUpIsFinishedLater() {
+        fill("shop", 30, "{\"v\":1}");
+        rig.refresh("shop");
+        rig.unwritable.add(2);
+        assertThatThrownBy(() -> delete("shop")).hasMessageContaining("the change is stored");
+        assertThatThrownBy(() -> rig.create("shop", "{}")).hasMessageContaining("being deleted");
+
+        rig.unwritable.clear();
+        rig.world.runUntil(
+                Duration.ofSeconds(20),
+                "the deletion",
+                () -> rig.state.values("clearing/").isEmpty());
+        assertThat(rig.log.getFirst().stream().filter(record -> record.write().op() == Op.DROP))
+                .hasSizeGreaterThan(1);
+        fill("shop", 5, "{\"v\":true}");
+        assertReplicasHold(5);
+    }
+
+    @Test
+    void aWriteToAnAliasFailsEvenOnAReplicaThatReadsItAfterTheAliasHasGone() {
+        rig.create("shop-1", "{}");
+        aliases("{'add':{'index':'shop-1','alias':'shop'}}");
+        rig.nodes.get("indexer-2").kill();
+        fill("shop", 20, "{\"v\":1}");
+        rig.refresh("shop-1");
+        aliases("{'remove':{'index':'shop-1','alias':'shop'}}");
+        fill("shop", 3, "{\"v\":2}");
+
+        rig.restart("indexer-2", new MemoryFolders());
+        rig.awaitReady();
+        assertReplicasHold(3);
+    }
+
+    @Test
+    void anAliasTakesAnIndexsPlaceInOneStepOrNotAtAll() {
+        fill("shop", 4, "{\"v\":1}");
+        fill("shop-2", 8, "{\"v\":2}");
+        rig.refresh("shop");
+        String add = "{'add':{'index':'shop-2','alias':'shop'}}";
+        assertThatThrownBy(() -> aliases(add)).hasMessageContaining("an index exists");
+        assertThatThrownBy(() -> aliases(add + ",{'remove_index':{'indices':['shop','none']}}"))
+                .hasMessage("no such index [none]");
+        assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(4);
+
+        aliases(add + ",{'remove_index':{'index':'shop'}}");
+        assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(8);
+        assertThat(rig.get("shop", "id-0").at("/_source/v").intValue()).isEqualTo(2);
+        assertReplicasHold(8);
+    }
+}

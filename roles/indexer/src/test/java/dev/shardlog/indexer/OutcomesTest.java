@@ -1,0 +1,117 @@
+package dev.shardlog.indexer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.search.Conditions;
+import dev.shardlog.search.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class OutcomesTest {
+    private final Rig rig = new Rig(1, 2, 2).startAll();
+
+    private static Write write(Op op, String doc, Conditions.Check check, long number, int flags) {
+        return new Write(
+                op,
+                "shop",
+                "a",
+                doc.replace('\'', '"').getBytes(UTF_8),
+                new Conditions(check, number, 1, flags).encode());
+    }
+
+    private static Write write(Op op, String doc, int flags) {
+        return write(op, doc, Conditions.Check.NONE, 0, flags);
+    }
+
+    private List<String> outcomes(List<Ack> acks) {
+        return rig.world.await(rig.client.documents().outcomes(acks)).stream()
+                .map(outcome -> outcome.kind() + " " + outcome.version())
+                .toList();
+    }
+
+    private List<String> outcomes(Write... writes) {
+        return outcomes(rig.appendAll(List.of(writes)));
+    }
+
+    @Test
+    void eachWriteIsJudgedAfterThoseBeforeIt() {
+        assertThat(outcomes(
+                        write(Op.DELETE, "", Conditions.NEEDS_INDEX),
+                        write(Op.SET, "{'n':1}", 0),
+                        write(Op.SET, "{'n':1,'s':'é','f':1.50,'o':{'x':[1,2],'y':2}}", Conditions.OR_CREATE),
+                        write(Op.SET, "{'s':'\\u00e9','f':1.5,'o':{'x':[1, 2]}}", Conditions.SKIP_NOOP),
+                        write(Op.SET, "{'n':1.0}", Conditions.SKIP_NOOP),
+                        write(Op.UPSERT, "{}", Conditions.Check.ABSENT, 0, 0),
+                        write(Op.UPSERT, "{}", Conditions.Check.SEQ_NO, 2, 0),
+                        write(Op.UPSERT, "{'n':'x'}", Conditions.Check.SEQ_NO, 4, 0),
+                        write(Op.DELETE, "", Conditions.Check.SEQ_NO, 4, 0),
+                        write(Op.UPSERT, "{}", 0)))
+                .containsExactly(
+                        "NO_INDEX 0",
+                        "NOT_FOUND 0",
+                        "CREATED 1",
+                        "NOOP 1",
+                        "UPDATED 2",
+                        "CONFLICT 0",
+                        "CONFLICT 0",
+                        "REJECTED 0",
+                        "DELETED 3",
+                        "CREATED 4");
+    }
+
+    @Test
+    void aDeletionHoldsOffOlderVersionsForAMinuteOfTheLogAcrossARebuild() {
+        assertThat(outcomes(write(Op.DELETE, "", Conditions.Check.EXTERNAL, 9, 0)))
+                .containsExactly("NOT_FOUND 9");
+        rebuildBoth();
+        Write older = write(Op.UPSERT, "{}", Conditions.Check.EXTERNAL, 8, 0);
+        rig.nowMicros = TimeUnit.SECONDS.toMicros(59);
+        assertThat(outcomes(older)).containsExactly("CONFLICT 0");
+        rig.nowMicros = TimeUnit.SECONDS.toMicros(61);
+        assertThat(outcomes(older)).containsExactly("CREATED 8");
+    }
+
+    @Test
+    void aReplicaThatLagsIsWaitedForWhenTheOtherHasForgotten() {
+        rig.create("shop", "{}");
+        rig.cutFromLog.add("indexer-2");
+        List<Ack> acks = rig.appendAll(List.of(write(Op.UPSERT, "{}", 0)));
+        rig.world.runFor(Duration.ofSeconds(100));
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+
+        CompletableFuture<List<Outcome>> asked = rig.client.documents().outcomes(acks);
+        rig.world.runFor(Duration.ofSeconds(3));
+        assertThat(asked)
+                .as("a replica that replayed the write would have answered")
+                .isNotDone();
+        rig.cutFromLog.clear();
+        assertThat(rig.world.await(asked).getFirst().kind()).isEqualTo(Outcome.Kind.CREATED);
+    }
+
+    @Test
+    void onlyAKeyedOutcomeOutlivesEveryReplicaAndThenOnlyForAWhile() {
+        List<Ack> acks = rig.appendAll(List.of(write(Op.UPSERT, "{}", 0), write(Op.UPSERT, "{}", Conditions.KEYED)));
+        rebuildBoth();
+        assertThat(outcomes(acks)).containsExactly("FORGOTTEN 0", "UPDATED 2");
+
+        rig.nowMicros = 3 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        rig.appendAll(List.of(write(Op.UPSERT, "{}", 0)));
+        rebuildBoth();
+        assertThat(outcomes(acks)).containsExactly("FORGOTTEN 0", "FORGOTTEN 0");
+    }
+
+    private void rebuildBoth() {
+        rig.awaitCleanup();
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.restart("indexer-2", new MemoryFolders());
+        rig.awaitReady();
+    }
+}
