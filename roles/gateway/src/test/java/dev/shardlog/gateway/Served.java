@@ -44,7 +44,7 @@ final class Served implements AutoCloseable {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final FakeCluster cluster = new FakeCluster(loop);
-    private final URI url;
+    final URI url;
     final HttpApi api;
 
     Served() {

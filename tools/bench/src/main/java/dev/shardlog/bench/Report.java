@@ -2,6 +2,7 @@ package dev.shardlog.bench;
 
 import dev.shardlog.bench.metrics.Spread;
 import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.ApiJson;
@@ -25,7 +26,8 @@ public record Report(
         List<Judged> checks,
         Map<String, Double> metrics,
         List<Spread> seconds,
-        List<Switches.Order> orders) {
+        List<Switches.Order> orders,
+        List<Hit> hits) {
 
     /** A check with its value. One that found nothing to measure has not passed. */
     public record Judged(Scenario.Check check, double value) {

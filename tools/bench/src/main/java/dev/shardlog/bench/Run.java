@@ -256,7 +256,8 @@ public final class Run {
                         .parallel()
                         .mapToObj(second -> Spread.of(waits, second, second + 1))
                         .toList(),
-                switches.orders());
+                switches.orders(),
+                timeline.hits());
     }
 
     /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */

@@ -1,6 +1,7 @@
 package dev.shardlog.cli;
 
 import dev.shardlog.bench.Report;
+import dev.shardlog.bench.ReportPage;
 import dev.shardlog.bench.Run;
 import dev.shardlog.bench.Site;
 import dev.shardlog.bench.load.MadeUpCatalog;
@@ -26,6 +27,9 @@ final class BenchCommand extends Action {
 
     @Option(names = "--json", paramLabel = "FILE", description = "Also write the report to this file.")
     private @Nullable Path json;
+
+    @Option(names = "--html", paramLabel = "FILE", description = "Also write a page that plots the waits over time.")
+    private @Nullable Path html;
 
     @Option(
             names = "--set",
@@ -57,6 +61,9 @@ final class BenchCommand extends Action {
             // A report that cannot be written should show now, not after an hour; nor may an old one pass for new.
             Files.writeString(json, "{\"passed\": false, \"promises_kept\": false, \"metrics\": {}, \"checks\": []}\n");
         }
+        if (html != null) {
+            Files.writeString(html, "The run has not finished.\n");
+        }
         Path dir = spec.commandLine().getParseResult().hasMatchedOption("--dir") ? access.dir : null;
         Report report;
         try (Site site = access.isRemote()
@@ -67,6 +74,9 @@ final class BenchCommand extends Action {
         }
         if (json != null) {
             Files.writeString(json, report.json());
+        }
+        if (html != null) {
+            Files.writeString(html, ReportPage.of(report));
         }
         out.println();
         report.print(out);

@@ -1,0 +1,73 @@
+# Sample Prometheus alert rules. Every writer and indexer reports the whole cluster, so no rule sums over them.
+groups:
+  - name: shardlog
+    rules:
+      - alert: ShardlogDoesNotAnswer
+        expr: absent(shardlog_health)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No writer or indexer can be scraped."}
+      - alert: ShardlogShardsUnwritable
+        expr: min(shardlog_shards_unwritable) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards take no writes. 'shardlog status' says what they wait for."}
+      - alert: ShardlogShardsUnsearchable
+        expr: min(shardlog_shards_unsearchable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards answer no queries, so searches fail."}
+      - alert: ShardlogMetadataUnreachable
+        expr: max(shardlog_metadata_reachable) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The metadata store has no majority. Takeovers, switches and gets wait."}
+      - alert: ShardlogWritesRefused
+        expr: max by (backend) (shardlog_backend_refused) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Writes to {{ $labels.backend }} are being refused."}
+      - alert: ShardlogWritesSlow
+        expr: max by (backend) (shardlog_backend_p99_seconds) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 wait on {{ $labels.backend }} is {{ $value }} s. Writes are refused at 1.8 s."}
+      - alert: ShardlogShardsFellBack
+        expr: max(shardlog_shards_fallen_back) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} shards have left a backend that does not answer."}
+      - alert: ShardlogSwitchStuck
+        expr: max(shardlog_shards_moving) > 0 and on () max(changes(shardlog_shards[2m])) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} shards should be moving, and none arrives."}
+      - alert: ShardlogSwitchRolledBack
+        expr: max(delta(shardlog_switches{state="rolled_back"}[30m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A switch was rolled back. 'shardlog history' says by whom, and why."}
+      - alert: ShardlogSwitchForgotten
+        expr: max(shardlog_switches{state="paused"}) > 0
+        for: 24h
+        labels: {severity: ticket}
+        annotations: {summary: "A switch has been paused for a day."}
+      - alert: ShardlogBackendFillsUp
+        expr: min by (backend) (predict_linear(shardlog_backend_free_bytes[1h], 4 * 3600)) <= 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.backend }} will be full within four hours. See 'shardlog consumers'."}
+      - alert: ShardlogConsumerHoldsBackCleanup
+        expr: max by (consumer) (shardlog_consumer_overdue_bytes) > 50e9
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.consumer }} keeps {{ $value | humanize }}B of log past its retention."}
+      - alert: ShardlogNodeDown
+        expr: max by (node) (shardlog_node_up) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is down."}
+      - alert: ShardlogNodeBehind
+        expr: max by (node) (shardlog_node_up - shardlog_node_ready) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} is up, but has not caught up."}

@@ -1,0 +1,169 @@
+package dev.shardlog.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.security.auth.module.UnixSystem;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.runtime.Condition;
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+class ConsoleTest {
+    @AutoClose
+    private final Served served = new Served();
+
+    @Test
+    void onlyTheFilesThemselvesNeedNoToken() {
+        Served.Answer page =
+                served.start("GET", "/_console", new byte[0], "Accept", "*/*").join();
+        assertThat(page.status()).isEqualTo(200);
+        assertThat(page.response()
+                        .headers()
+                        .firstValue("Content-Security-Policy")
+                        .orElseThrow())
+                .startsWith("default-src 'none'")
+                .doesNotContain("unsafe");
+        for (String path :
+                List.of("/_console/../_log/history", "/_console/Console.class", "/_console?token=" + Served.TOKEN)) {
+            served.start("GET", path, new byte[0], "Accept", "*/*").join().isRefusal(401, "token");
+        }
+    }
+
+    /** It needs {@code chromium} and {@code chromedriver} on the path. */
+    @Nested
+    @Tag("outside")
+    class InChromium {
+        private static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+        @AutoClose("quit")
+        private ChromeDriver browser;
+
+        @BeforeEach
+        void open() {
+            ChromeOptions options = new ChromeOptions()
+                    .setBinary(onPath("chromium"))
+                    .addArguments(
+                            "--headless",
+                            "--disable-gpu",
+                            "--disable-quic",
+                            "--no-first-run",
+                            "--disable-background-networking",
+                            "--disable-component-update",
+                            "--disable-sync",
+                            "--disable-dev-shm-usage",
+                            "--window-size=1400,1000");
+            if (new UnixSystem().getUid() == 0) {
+                options.addArguments("--no-sandbox");
+            }
+            browser = new ChromeDriver(
+                    new ChromeDriverService.Builder()
+                            .usingDriverExecutable(onPath("chromedriver"))
+                            .build(),
+                    options);
+            browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+            browser.get(served.url + "/_console");
+        }
+
+        private static File onPath(String program) {
+            return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                    .map(folder -> new File(folder, program))
+                    .filter(File::canExecute)
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError(program + " is not on the path"));
+        }
+
+        private WebElement find(String selector) {
+            return browser.findElement(By.cssSelector(selector));
+        }
+
+        private void awaitText(String id, String text) {
+            browser.findElement(By.xpath("//*[@id='" + id + "'][contains(., '" + text + "')]"));
+        }
+
+        private void signIn() {
+            find("#token").sendKeys(Served.TOKEN, Keys.ENTER);
+            awaitText("legend", "4 on brokers");
+        }
+
+        private void assertNothingWentWrong() {
+            assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+                    .filteredOn(entry -> entry.getLevel().equals(Level.SEVERE))
+                    .extracting(LogEntry::getMessage)
+                    .isEmpty();
+        }
+
+        @Test
+        void aWrongTokenIsRefusedAndNoTokenReachesTheAddress() {
+            find("#token").sendKeys("wrong", Keys.ENTER);
+            awaitText("sign-in-error", "does not accept");
+            assertThat(find("#board").isDisplayed()).isFalse();
+            signIn();
+            assertThat(browser.getCurrentUrl()).isEqualTo(served.url + "/_console");
+        }
+
+        @Test
+        void anOperatorChecksStartsPausesResumesAndRollsBack() {
+            signIn();
+            find("#to option[value=objects]").click();
+            find("#canary").sendKeys("1");
+            assertThat(find("#start").isEnabled()).isFalse();
+            find("#check").click();
+            awaitText("outcome", "4 shards would move to objects, in 2 waves");
+            find("#start:enabled").click();
+            awaitText("legend", "3 in later waves");
+
+            served.change(cluster -> {
+                cluster.apply(new Command.Clear(1, List.of(0)));
+                cluster.fill(0, 5);
+                cluster.cut(0, "objects");
+                cluster.checkpoint(0);
+            });
+            awaitText("plans", "1 of 4 shards");
+            awaitText("chain", "objects · open");
+            find("#grid [title='Shard 0, on objects']").sendKeys(Keys.ARROW_RIGHT);
+            awaitText("chain-title", "shard 1");
+            find("[data-action=pause]").click();
+            find("[data-action=resume]").click();
+            find("[data-action=pause]");
+            find("[data-action=rollback]").click();
+            browser.switchTo().alert().accept();
+            awaitText("history", "#1 rolled back");
+
+            assertThat(served.api.shards().join().shards())
+                    .allMatch(shard -> shard.desired().equals("brokers"));
+            assertNothingWentWrong();
+        }
+
+        @Test
+        void whatOthersWroteStaysText() {
+            served.change(cluster -> {
+                cluster.apply(new Command.Subscribe(MARKUP));
+                cluster.apply(new Command.Signed(MARKUP, 1, new Command.Exclude("objects", true)));
+                cluster.conditions.put("broker-1", new Condition(MARKUP, Map.of()));
+            });
+            signIn();
+            List.of("consumers", "history", "reasons").forEach(id -> awaitText(id, MARKUP));
+            assertThat(browser.findElements(By.tagName("img")))
+                    .as("only the logo")
+                    .hasSize(1);
+            assertNothingWentWrong();
+        }
+    }
+}
