@@ -180,6 +180,23 @@ public final class HttpApi implements AutoCloseable {
         return done("DELETE", "/_tokens/" + escape(name), null);
     }
 
+    /** Orders a node out of the cluster. It has left when {@link #status} no longer lists it. */
+    public CompletableFuture<Done> removeNode(String node) {
+        return done("DELETE", "/_cluster/nodes/" + escape(node), null);
+    }
+
+    public CompletableFuture<BackendList> backends() {
+        return json("GET", "/_log/backends", null, BackendList.class);
+    }
+
+    public CompletableFuture<Done> drain(String backend, BackendList.DrainOrder order) {
+        return done("PUT", "/_log/backends/" + escape(backend) + "/_drain", order);
+    }
+
+    public CompletableFuture<Done> cancelDrain(String backend) {
+        return done("DELETE", "/_log/backends/" + escape(backend) + "/_drain", null);
+    }
+
     public CompletableFuture<ConsumerList> consumers() {
         return json("GET", "/_log/consumers", null, ConsumerList.class);
     }

@@ -1,6 +1,8 @@
 package dev.shardlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
 import java.util.Locale;
 
 /** What a process does. */
@@ -12,6 +14,14 @@ public enum Role {
     OBJECT_LOG,
     OBJECT_STORE,
     INDEXER;
+
+    public static Role labelled(String label) {
+        return Arrays.stream(values())
+                .filter(role -> role.label().equals(label))
+                .findAny()
+                .orElseThrow(() -> Failure.invalid("'" + label + "' is not a role; the roles are "
+                        + Arrays.stream(values()).map(Role::label).toList()));
+    }
 
     /** The name in commands, files and the API. */
     @JsonValue

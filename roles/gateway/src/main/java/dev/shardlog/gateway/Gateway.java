@@ -76,6 +76,12 @@ public final class Gateway implements HttpServer.Handler {
         routes.addWithBody("PUT /_tokens/{name}", named::create);
         routes.add("DELETE /_tokens/{name}", named::revoke);
 
+        ChangeEndpoints changes = new ChangeEndpoints(operators, surveyor, offload);
+        routes.add("DELETE /_cluster/nodes/{node}", changes::removeNode);
+        routes.add("GET /_log/backends", changes::backends);
+        routes.addWithBody("PUT /_log/backends/{backend}/_drain", changes::startDrain);
+        routes.add("DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
+
         routes.add("GET /_log/routes", shards::routes);
         routes.add("GET /_log/shards", shards::list, "tails", "shards");
         routes.addWithBody("POST /_log/switch", switches::order, "dry_run");

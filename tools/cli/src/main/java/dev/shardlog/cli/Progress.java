@@ -27,7 +27,7 @@ final class Progress {
     private static final Duration PLAN_POLL = Duration.ofMillis(200);
     private static final Duration GAP = Duration.ofMillis(250);
     private static final Duration STALL = Duration.ofSeconds(5);
-    private static final String STANDS = "the order stands, and the cluster goes on with it";
+    static final String STANDS = "the order stands, and the cluster goes on with it";
 
     /** One line of {@code --json}. */
     record Line(String event, long order, int arrived, int shards, double seconds, String message) {}

@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -39,6 +40,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CertsCommand.class,
             TokenCommand.class,
             RunCommand.class,
+            AddCommand.class,
+            RemoveCommand.class,
+            DrainCommand.class,
             DeclareLostCommand.class,
             TestCommand.class,
             ReleaseCommand.class
@@ -54,6 +58,7 @@ public final class Shardlog {
 
     static CommandLine commandLine() {
         return new CommandLine(new Shardlog())
+                .registerConverter(Role.class, Role::labelled)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Shardlog::wrongUsage)
                 .setExecutionExceptionHandler(Shardlog::failed);

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EndToEndTest {
     private static final int SHARDS = 4;
+    private static final List<String> THERE_AND_BACK = List.of("brokers", "objects", "brokers");
 
     /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
     private static final int PORT = 20100 + 30 * (int) (ProcessHandle.current().pid() % 29);
@@ -86,8 +87,8 @@ class EndToEndTest {
         Manifest manifest = cluster.manifest();
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
-            switchUnderLoad(client.newProducer(ProducerOptions.DEFAULT), acked);
-            assertHolds(client.http(), acked);
+            underLoad(client, acked, "switch --to objects", "switch --to brokers");
+            assertHolds(client.http(), acked, THERE_AND_BACK);
         }
         assertThat(fails("switch --to tape")).contains("tape");
         assertThat(fails("up --node nobody")).contains("no node 'nobody'");
@@ -109,7 +110,7 @@ class EndToEndTest {
         assertThat(Path.of(manifest.node("indexer-1").data(), "state")).isNotEmptyDirectory();
         assertThat(succeeds("status")).contains(SHARDS + " on brokers");
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
-            assertHolds(api, acked);
+            assertHolds(api, acked, THERE_AND_BACK);
         }
     }
 
@@ -122,6 +123,42 @@ class EndToEndTest {
     }
 
     @Test
+    void nodesAndBackendsComeAndGoUnderLoad() throws Exception {
+        succeeds("up --metadata 1 --object-stores 1 --indexers 1 --replicas 1 --shards " + SHARDS + " --port " + PORT);
+        LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        assertThat(fails("remove broker-1")).contains("needs 3 other running servers");
+        assertThat(fails("remove indexer-1")).contains("the last indexer");
+        assertThat(fails("drain brokers --to objects")).contains("switch them first");
+        Map<String, Ack> acked = new ConcurrentHashMap<>();
+        try (ShardlogClient client = ShardlogClient.connect(
+                cluster.manifest().urls(), cluster.manifest().token())) {
+            underLoad(
+                    client,
+                    acked,
+                    "add writer",
+                    "add indexer",
+                    "add broker",
+                    "add object-log --backend archive",
+                    "up",
+                    "remove writer-1",
+                    "remove indexer-1",
+                    "remove broker-1",
+                    "switch --to archive",
+                    "drain brokers --to objects",
+                    "remove broker-2",
+                    "remove broker-3",
+                    "remove broker-4");
+        }
+        succeeds("down");
+        assertThat(succeeds("up")).contains("is green");
+        assertThat(succeeds("status")).contains("writer-3", "indexer-2").doesNotContain("writer-1", "broker-");
+        try (HttpApi api =
+                new HttpApi(cluster.manifest().urls(), cluster.manifest().token())) {
+            assertHolds(api, acked, List.of("objects", "archive"));
+        }
+    }
+
+    @Test
     void aWrongOptionIsNamedAndNothingIsCreated() {
         assertThat(fails("up --shard 4")).contains("'--shard'", "--shards");
         assertThat(fails("up --shards many")).contains("'shards' cannot be 'many'");
@@ -131,7 +168,10 @@ class EndToEndTest {
         assertThat(dir).isEmptyDirectory();
     }
 
-    private void switchUnderLoad(Producer producer, Map<String, Ack> acked) throws InterruptedException {
+    /** Runs each command while writes go on, and fails if any write does. */
+    private void underLoad(ShardlogClient client, Map<String, Ack> acked, String... commands)
+            throws InterruptedException {
+        Producer producer = client.newProducer(ProducerOptions.DEFAULT);
         AtomicBoolean writing = new AtomicBoolean(true);
         Semaphore batches = new Semaphore(0);
         CompletableFuture<Void> load = CompletableFuture.runAsync(() -> {
@@ -149,9 +189,13 @@ class EndToEndTest {
                 batches.release(Short.MAX_VALUE);
             }
         });
-        for (String backend : List.of("objects", "brokers")) {
+        for (String command : commands) {
             batches.acquire(20);
-            assertThat(succeeds("switch --to " + backend)).contains("are on " + backend);
+            assertThat(succeeds(command))
+                    .contains(
+                            command.startsWith("switch")
+                                    ? "are on " + command.substring(command.lastIndexOf(' ') + 1)
+                                    : "");
             batches.drainPermits();
             assertThat(load).isNotDone();
         }
@@ -160,8 +204,8 @@ class EndToEndTest {
         load.join();
     }
 
-    /** Each write is in the log once, where its ack said, and in the index; and each shard used both backends. */
-    private static void assertHolds(HttpApi api, Map<String, Ack> acked) {
+    /** Each write is in the log once, where its ack said, and in the index; and each shard went through the backends. */
+    private static void assertHolds(HttpApi api, Map<String, Ack> acked, List<String> route) {
         Map<String, Ack> logged = new HashMap<>();
         await(api.shards()).shards().forEach(shard -> {
             List<String> backends = new ArrayList<>();
@@ -174,7 +218,7 @@ class EndToEndTest {
                 backends.add(page.backend());
                 from = page.next();
             }
-            assertThat(backends).containsSubsequence("brokers", "objects", "brokers");
+            assertThat(backends).containsSubsequence(route);
         });
         assertThat(logged).isEqualTo(acked);
         await(api.refresh("products"));

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Blueprint {
-    private static final String SECRETS_FILE = "secrets.yaml";
-    private static final String DATA_FOLDER = "data";
+    static final String SECRETS_FILE = "secrets.yaml";
+    static final String DATA_FOLDER = "data";
     private static final int ID_BYTES = 8;
     private static final int LOCAL_ZONES = 3;
 
@@ -85,10 +85,15 @@ public final class Blueprint {
         List<Site> sites = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int node = 0; node < options.count(role); node++) {
-                sites.add(new Site(role, "127.0.0.1", "zone-" + (node % LOCAL_ZONES + 1)));
+                sites.add(new Site(role, "127.0.0.1", localZone(node)));
             }
         }
         return new Blueprint(options, sites, outside, ports);
+    }
+
+    /** The imagined zone of a role's node on loopback, counting from 0. */
+    public static String localZone(int nth) {
+        return "zone-" + (nth % LOCAL_ZONES + 1);
     }
 
     public List<NodeConfig> nodes() {
@@ -127,12 +132,18 @@ public final class Blueprint {
             try (DataFolder data = DataFolder.claim(home.resolve(DATA_FOLDER), node)) {
                 Roles.create(node, data, first);
             }
-            if (authority != null) {
-                authority.issue(List.of(node.host()), Authority.NODE_LIFE, home.resolve(TlsFiles.FOLDER));
-            }
-            PrivateFiles.replace(home.resolve(SECRETS_FILE), YamlFiles.commented(secrets));
-            PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
+            write(dir, node, secrets, authority);
         }
+    }
+
+    /** Writes all of a node's folder but its data. */
+    static void write(Path dir, NodeConfig node, Secrets secrets, @Nullable Authority authority) throws IOException {
+        Path home = dir.resolve(node.name());
+        if (authority != null) {
+            authority.issue(List.of(node.host()), Authority.NODE_LIFE, home.resolve(TlsFiles.FOLDER));
+        }
+        PrivateFiles.replace(home.resolve(SECRETS_FILE), YamlFiles.commented(secrets));
+        PrivateFiles.replace(configFile(dir, node.name()), YamlFiles.commented(node));
     }
 
     /** Numbers each role's nodes, and each host's ports: HTTP ones first, so that the first is a writer's API. */

@@ -51,7 +51,7 @@ public record ClusterOptions(
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);
         within("port", port, 1, 65535);
-        check(List.of(1, 3, 5, 7).contains(metadata), "metadata", "must be 1, 3, 5 or 7");
+        check(List.of(1, 3, 5).contains(metadata), "metadata", "must be 1, 3 or 5");
         within("coordinators", coordinators, 1, MAX_NODES_OF_A_ROLE);
         within("writers", writers, 1, MAX_NODES_OF_A_ROLE);
         within("brokers", brokers, 3, MAX_NODES_OF_A_ROLE);

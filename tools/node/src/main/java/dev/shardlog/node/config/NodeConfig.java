@@ -102,6 +102,10 @@ public record NodeConfig(
     public NodeConfig {
         check(cluster.matches("[a-z0-9-]{1,64}"), "cluster", "must be up to 64 small letters, digits and dashes");
         check(name.matches("[a-z0-9-]{1,64}"), "name", "must be up to 64 small letters, digits and dashes");
+        check(
+                backend == null || backend.matches("[a-z0-9-]{1,64}"),
+                "backend",
+                "must be up to 64 small letters, digits and dashes");
         check(!host.isBlank(), "host", "is empty");
         String listensOn = requireNonNullElse(bind, host);
         check(tls != null || isLoopback(listensOn), "tls", "is needed to listen on " + listensOn + ", beyond loopback");

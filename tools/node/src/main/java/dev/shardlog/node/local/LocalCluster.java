@@ -2,13 +2,16 @@ package dev.shardlog.node.local;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.config.Newcomer;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
@@ -21,8 +24,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,6 +161,59 @@ public final class LocalCluster {
     /** Starts one node on whatever its data folder holds, unless it runs, and returns when it listens. */
     public void start(String node) throws IOException, InterruptedException {
         awaitListening(launch(List.of(node)).node(node), System.nanoTime() + START_LIMIT.toNanos());
+    }
+
+    /** Adds a node on the next free ports, starts it, and returns its name. */
+    public String add(Role role, @Nullable String backend, @Nullable OutsideBucket bucket)
+            throws IOException, InterruptedException {
+        NodeConfig added;
+        try (FileChannel _ = lock()) {
+            Manifest manifest = manifest();
+            int earlier = 0;
+            while (Files.exists(dir.resolve(role.label() + "-" + (earlier + 1)))) {
+                earlier++;
+            }
+            List<NodeConfig> others = manifest.nodes().stream()
+                    .map(node -> NodeConfig.read(Blueprint.configFile(dir, node.name())))
+                    .toList();
+            int port = 1
+                    + others.stream()
+                            .mapToInt(node -> Math.max(node.port(), Objects.requireNonNullElse(node.httpPort(), 0)))
+                            .max()
+                            .orElseThrow();
+            // A second service of a backend has to use the first one's bucket.
+            NodeConfig like = others.stream()
+                    .filter(node -> backend != null && backend.equals(node.backend()))
+                    .findFirst()
+                    .orElse(others.getFirst());
+            Path model = Blueprint.configFile(dir, like.name());
+            Newcomer newcomer = new Newcomer(
+                    role,
+                    role.label() + "-" + (earlier + 1),
+                    Blueprint.localZone(earlier),
+                    like.host(),
+                    port,
+                    backend,
+                    bucket);
+            NodeProcesses.requireFreePorts(newcomer.configLike(model));
+            added = newcomer.create(model, dir);
+            manifest.listing(Stream.concat(manifest.nodes().stream(), Stream.of(entry(added, null)))
+                            .toList())
+                    .write(dir);
+        }
+        start(added.name());
+        return added.name();
+    }
+
+    /** Stops a node that has left the cluster, and no longer starts it. Its folder stays, and so its name is not used again. */
+    public void forget(String node) throws IOException, InterruptedException {
+        try (FileChannel _ = lock()) {
+            Manifest manifest = manifest();
+            Map<Boolean, List<Entry>> leaves = manifest.nodes().stream()
+                    .collect(Collectors.partitioningBy(entry -> entry.name().equals(node)));
+            end(requireNonNull(leaves.get(true)), TERM_WAIT);
+            manifest.listing(requireNonNull(leaves.get(false))).write(dir);
+        }
     }
 
     /** Kills one node, and returns when its process is gone. */

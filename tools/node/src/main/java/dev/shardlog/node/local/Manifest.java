@@ -88,14 +88,13 @@ public record Manifest(int version, String token, @Nullable String ca, ClusterOp
     }
 
     Manifest with(Entry changed) {
-        return new Manifest(
-                version,
-                token,
-                ca,
-                options,
-                nodes.stream()
-                        .map(node -> node.name().equals(changed.name()) ? changed : node)
-                        .toList());
+        return listing(nodes.stream()
+                .map(node -> node.name().equals(changed.name()) ? changed : node)
+                .toList());
+    }
+
+    Manifest listing(List<Entry> all) {
+        return new Manifest(version, token, ca, options, all);
     }
 
     void write(Path dir) throws IOException {

@@ -1,0 +1,68 @@
+package dev.shardlog.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class ChainTest {
+    private static final Placement NOWHERE = new Placement(List.of());
+    private static final Destination ELSEWHERE = new Destination("objects", NOWHERE);
+
+    private Chain chain = Chain.EMPTY.nextEpoch();
+
+    private SegmentId link(int number, long lengthOfLast) {
+        Segment last = chain.open();
+        SegmentId id = new SegmentId(0, chain.epoch(), number);
+        Segment next = Segment.open(id, "brokers", NOWHERE, last == null ? 0 : last.positionAfter(lengthOfLast));
+        chain = chain.link(new Link(last == null ? null : last.id(), new Segment.End(lengthOfLast, 0, 0), next));
+        return id;
+    }
+
+    @Test
+    @Tag("trap-20")
+    void noTrimPassesTheNewestDurableCheckpoint() {
+        link(0, 0);
+        SegmentId newestCheckpoint = link(1, 5);
+        link(2, 3);
+        SegmentId open = link(3, 0);
+        assertThat(chain.trim(open, Long.MAX_VALUE).segments().getFirst().id()).isEqualTo(newestCheckpoint);
+        assertThat(chain.checkpointed(open).trim(open, Long.MAX_VALUE).segments())
+                .extracting(Segment::id)
+                .containsExactly(open);
+    }
+
+    @Test
+    @Tag("trap-18")
+    void aSegmentOutsideTheChainDiesOnceItCannotBeLinked() {
+        link(0, 0);
+        SegmentId spare = new SegmentId(0, 1, 1);
+        assertThat(chain.fate(spare)).isInstanceOf(Fate.Open.class);
+        assertThat(chain.fate(new SegmentId(0, 2, 0)))
+                .as("from an epoch not seen yet")
+                .isInstanceOf(Fate.Open.class);
+        assertThat(chain.nextEpoch().fate(spare)).isInstanceOf(Fate.Dead.class);
+        link(2, 1);
+        assertThat(chain.fate(spare)).isInstanceOf(Fate.Dead.class);
+    }
+
+    @Test
+    void onlyTheLatestCopyReplacesItsOriginal() {
+        SegmentId original = link(0, 0);
+        link(1, 5);
+        chain = chain.nextCopy().nextCopy();
+        SegmentId abandoned = Chain.copyId(0, 1);
+        SegmentId latest = Chain.copyId(0, 2);
+        assertThat(chain.fate(abandoned)).isInstanceOf(Fate.Dead.class);
+        assertThat(chain.adopt(original, abandoned, ELSEWHERE)).isEqualTo(chain);
+
+        chain = chain.adopt(original, latest, ELSEWHERE);
+        assertThat(chain.fate(original)).isInstanceOf(Fate.Dead.class);
+        assertThat(chain.fate(latest)).isEqualTo(new Fate.Ended(5));
+        assertThat(chain.covering(3).backend()).isEqualTo("objects");
+    }
+}

@@ -1,0 +1,89 @@
+package dev.shardlog.node.config;
+
+import static dev.shardlog.node.config.YamlFiles.check;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A node for a cluster that exists. It becomes a member by starting.
+ *
+ * @param port its binary port; a writer or an indexer also takes the next one, for HTTP
+ * @param backend null for the usual one of its role; an unknown name creates a backend
+ * @param bucket for an object-log service, a bucket other than that of the node that it is modelled on
+ */
+public record Newcomer(
+        Role role,
+        String name,
+        String zone,
+        String host,
+        int port,
+        @Nullable String backend,
+        @Nullable OutsideBucket bucket) {
+    public Newcomer {
+        if (role == Role.METADATA || role == Role.OBJECT_STORE) {
+            throw Failure.invalid(
+                    "the number of nodes with the role " + role.label() + " is fixed when a cluster is created");
+        }
+        check(
+                backend == null || NodeConfig.servesBackend(role),
+                "backend",
+                "is only for brokers and object-log services");
+        check(bucket == null || role == Role.OBJECT_LOG, "bucket", "is only for object-log services");
+        check(
+                bucket == null || (backend != null && !backend.equals(ClusterOptions.OBJECTS)),
+                "bucket",
+                "needs a backend of its own");
+    }
+
+    /** Its configuration, with everything that it does not say taken from another node's. */
+    public NodeConfig configLike(Path model) {
+        ObjectNode tree = YamlFiles.YAML.valueToTree(NodeConfig.read(model));
+        tree.remove(List.of("bind", "http_port", "backend", "object_stores", "object_latency"));
+        tree.put("name", name)
+                .put("role", role.label())
+                .put("zone", zone)
+                .put("host", host)
+                .put("port", port);
+        tree.put("data", Blueprint.DATA_FOLDER).put("secrets", Blueprint.SECRETS_FILE);
+        if (NodeConfig.servesHttp(role)) {
+            tree.put("http_port", port + 1);
+        }
+        if (NodeConfig.servesBackend(role)) {
+            tree.put(
+                    "backend",
+                    backend != null ? backend : role == Role.BROKER ? ClusterOptions.BROKERS : ClusterOptions.OBJECTS);
+        }
+        if (bucket != null) {
+            tree.set("bucket", YamlFiles.YAML.valueToTree(bucket.place()));
+        }
+        if (tree.hasNonNull("tls")) {
+            tree.set("tls", YamlFiles.YAML.valueToTree(TlsFiles.ISSUED));
+        }
+        return YamlFiles.convert(tree, NodeConfig.class);
+    }
+
+    /** Writes its folder into {@code dir}, which holds the authority if the cluster uses TLS. */
+    public NodeConfig create(Path model, Path dir) throws IOException {
+        NodeConfig config = configLike(model);
+        Secrets secrets =
+                Secrets.read(model.resolveSibling(NodeConfig.read(model).secrets()));
+        Authority authority = config.tls() == null ? null : Authority.open(dir);
+        if (Files.exists(dir.resolve(name))) {
+            throw Failure.conflict(dir.resolve(name) + " exists already; a new node needs a new name");
+        }
+        Files.createDirectories(dir.resolve(name));
+        Blueprint.write(
+                dir,
+                config,
+                bucket == null ? secrets : new Secrets(secrets.secret(), secrets.token(), bucket.keys()),
+                authority);
+        return config;
+    }
+}
