@@ -1,0 +1,75 @@
+# The independent check
+
+The bench and the simulator were written together with the system, so they share its blind spots. This check was written
+from the brief, the public interface, the invariants and the manual, shares no code with either, and is kept outside the
+repository so that it stays apart. A recorder drives real processes through the commands, the HTTP API and the Java client,
+and saves every exchange. A judge reads only that record.
+
+Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and three smaller findings.
+
+## The promises
+
+| Promise | How it was checked |
+|---|---|
+| An acknowledged write is saved | Each ack is compared with the record at its position: index, op, id, document and timestamp |
+| Exactly once | Each document has a unique number. None is logged twice, and nothing is logged that was not sent |
+| Every consumer sees the same log, with no gap | Two consumers, one sleeping up to 80 s, read every position. Random reads through any node must agree with them |
+| One backend for each position | Every read of a position names the same segment and backend, and lies inside that segment in the chain |
+| Order | A producer's writes keep their order in a shard, and a write sent after another was acknowledged or read comes after it |
+| Timestamps never fall | Along each shard |
+| A shard logs its part of a request whole, or not at all | Producers abandon requests in flight |
+| A resend gets the same acks | Resends race with their originals, follow at once, and follow after up to 14 s |
+| 400 and 413 log nothing and leave the sequence free | Valid writes go with an invalid or oversized one, and the sequence is then used |
+| 409 | Earlier sequences get their first acks or 409; altered content gets 409 |
+| 410 for an expired producer | 16,000 producers write to one shard. The first one's resend gets 410, also after every writer is killed |
+| 401 | A wrong token |
+| An answer or a retryable refusal within 2 s | Every HTTP append to a node that was running, with 0.2 s allowed for the recorder |
+| Healthy shards take writes without the metadata store | All members and coordinators die for 10 s, and every append after the third second must get 200 |
+| Chains are gapless and fresh, and an end is recorded once | Every answer of `/_log/shards`, against earlier ones and the acks |
+| Gets are linearizable | Each must equal a state of its document in log order, no older than any earlier ack, read or get |
+| Searches are fresh after `_refresh`, and never partial | Every hit and every absence against the log; counts between what was refreshed and what was sent; a fixed index always counts 400 |
+| Replicas agree | Their digests, at the end |
+| Cleanup waits, and 410 never skips | No head passes a commit. Consumers that register during cleanup get no 410. A 410 lies below a later head |
+| A commit beyond the tail is refused | 400 |
+| Disk is freed | Each broker's and store's folder, less snapshots, falls below 1 MiB by `du` |
+| The latest order wins, and `if_version` holds | Each version's desired backends follow from one order on the version before. Stale orders are sent on purpose |
+| An interrupted switch converges | Nodes die during switches. The last `switch` command is given 0.5 to 2 s, killed if it is still running, and run again |
+| Health | Never green with a node down for 5 s; red with no indexer; green again after every spoiled disk, before the next is spoiled |
+| An old or empty disk costs only time | All of the above, for every role |
+
+Faults: kills and pauses of up to five nodes; an old or empty folder for every role, alone, with a dead writer and object log,
+and with every node killed; all indexers wiped; `down` and `up`; writers that flap or sleep for up to 18 s; and outages of the
+store, the brokers, the object logs and the metadata.
+
+**Not checked here:** power loss, partitions, damaged or full disks, clock jumps, bounded memory, and anything at full size.
+Nor were the rest of the search API, paced switches, drains, and adding or removing nodes.
+
+## The runs
+
+Each run had 16 shards, 5 s of retention and 2 to 4 minutes of faults, on a busy machine.
+
+| Commit | Runs | Result |
+|---|---|---|
+| 17347bb | 3 | Doubled writes within seconds in each. A bug in the recorder then ended them, before the first fault |
+| b463b36 | 7 | All promises kept. One run had two empty pages below the tail, which the manual then ruled out and now allows |
+| c764468 | 6 | All kept. Two spoiled disks back to back, and two drew only outages, pauses and switches |
+| b37574c | 3 | All kept |
+
+The 16 whole runs hold 2,628,583 writes, 15,241 repeated acks, 194,312 gets, 25,317 searches and counts, 859 switch orders,
+1,876 kills and pauses, and 160 spoiled disks. The judge named the broken promise in each of 22 doctored histories.
+
+## The review
+
+Read for missed interleavings: the virtual log, the writer, the reader, the client's lanes, the metadata's commands and gate, the
+brokers' seal and tail search, the object log's fence, recovery and cleanup, the indexers' snapshots and fresh reads, the
+store's catch-up, and the drain's copies. It found the store's skipped PUT, and two tests that showed less than they claimed:
+
+- The test for two sealers had both find the same tail. `RivalOwnersTest` now makes them differ, in each direction.
+- `aLinkThatWinsUnheardIsWhatTheNextOwnerSeals` is sound, but its link commits before the takeover begins. In the race
+  itself the link must lose, because a sealer has already raised the epoch. `RivalOwnersTest` forces that, with a write that the
+  old owner acknowledges after its proposed end.
+
+## What it taught
+
+A simulated clock that starts at zero hides every field that is left at zero, and so does a machine that has just booted. Each
+simulated node's monotonic clock now starts up to a year either side of zero.
