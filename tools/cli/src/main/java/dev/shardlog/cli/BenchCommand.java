@@ -54,7 +54,7 @@ final class BenchCommand extends Action {
     @Override
     void run(PrintWriter out) throws IOException, InterruptedException {
         Scenario scenario = ScenarioFile.read(file, overrides);
-        if (access.isRemote() && randomFaults) {
+        if (access.hasUrlOption() && randomFaults) {
             throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");
         }
         if (json != null) {
@@ -66,7 +66,7 @@ final class BenchCommand extends Action {
         }
         Path dir = spec.commandLine().getParseResult().hasMatchedOption("--dir") ? access.dir : null;
         Report report;
-        try (Site site = access.isRemote()
+        try (Site site = access.hasUrlOption()
                 ? Site.running(access.urls(), access.token(), access.trust())
                 : Site.start(scenario, dir, port, randomFaults)) {
             Run.Options options = new Run.Options(randomFaults, !noCleanupWait);

@@ -10,22 +10,27 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options that say which cluster to talk to. The token is never an argument, since other users can see those. */
 final class ClusterAccess extends ClusterFolder {
     private static final String TOKEN_VARIABLE = "SHARDLOG_TOKEN";
+    private static final String URL_VARIABLE = "SHARDLOG_URL";
     private static final String CA_VARIABLE = "SHARDLOG_CA";
 
     @Option(
             names = "--url",
             paramLabel = "URL",
             split = ",",
-            description = "Writers or indexers of a cluster, in place of --dir.")
+            description = "Writers or indexers of a cluster, in place of --dir (with neither: the variable "
+                    + URL_VARIABLE + ").")
     private List<URI> urls = new ArrayList<>();
 
     @Option(
@@ -41,14 +46,33 @@ final class ClusterAccess extends ClusterFolder {
             description = "The cluster's ca.pem, for an https --url (default: the variable " + CA_VARIABLE + ").")
     private @Nullable Path ca;
 
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init") // picocli sets it.
+    private CommandSpec command;
+
+    /** Whether the command line itself names URLs. A command that could do harm heeds nothing less. */
+    boolean hasUrlOption() {
+        return !urls.isEmpty();
+    }
+
     /** Whether the cluster was named by its URLs. */
     boolean isRemote() {
-        return !urls.isEmpty();
+        return hasUrlOption()
+                || (System.getenv(URL_VARIABLE) != null
+                        && !command.commandLine().getParseResult().hasMatchedOption("--dir"));
     }
 
     List<URI> urls() throws IOException {
         if (isRemote()) {
-            return urls;
+            try {
+                return hasUrlOption()
+                        ? urls
+                        : Arrays.stream(System.getenv(URL_VARIABLE).split(",", -1))
+                                .map(URI::create)
+                                .toList();
+            } catch (IllegalArgumentException malformed) {
+                throw Failure.invalid(URL_VARIABLE + " is not a list of URLs with commas between them");
+            }
         }
         LocalCluster local = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
         if (!local.isRunning()) {

@@ -7,6 +7,7 @@ import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.PrivateFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +28,11 @@ final class InitCommand extends Action {
         blueprint.create(dir);
         Path token = dir.resolve("token");
         PrivateFiles.replace(token, blueprint.token() + "\n");
+        Files.write(
+                dir.resolve("hosts"),
+                blueprint.nodes().stream()
+                        .map(node -> String.join(" ", node.name(), node.host(), node.zone()))
+                        .toList());
         out.printf("Move each folder of %s to its host, keep no copy of it, and start its node there:%n%n", dir);
         Table table = new Table("HOST", "COMMAND", "API");
         for (NodeConfig node : blueprint.nodes()) {

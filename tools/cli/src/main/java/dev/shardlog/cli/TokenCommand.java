@@ -1,6 +1,5 @@
 package dev.shardlog.cli;
 
-import static dev.shardlog.client.api.HttpApi.await;
 import static java.util.stream.Collectors.joining;
 
 import dev.shardlog.client.api.HttpApi;
@@ -48,9 +47,8 @@ final class TokenCommand {
             if (Files.exists(file) || !Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
                 throw Failure.invalid(file + " must be a new file in a folder that you can write to");
             }
-            try (HttpApi api = cluster.connect()) {
-                PrivateFiles.replace(file, await(api.createToken(name, granted)).token() + "\n");
-            }
+            PrivateFiles.replace(
+                    file, cluster.ask(api -> api.createToken(name, granted)).token() + "\n");
             out.println("The token '" + name + "' is in " + file + ".");
         }
     }
@@ -63,14 +61,13 @@ final class TokenCommand {
         @Override
         void run(PrintWriter out) throws IOException {
             Table table = new Table("NAME", "RIGHTS", "CREATED BY");
-            try (HttpApi api = cluster.connect()) {
-                await(api.tokens())
-                        .tokens()
-                        .forEach(token -> table.add(
-                                token.name(),
-                                token.rights().stream().map(Right::label).collect(joining(",")),
-                                token.createdBy()));
-            }
+            cluster.ask(HttpApi::tokens)
+                    .tokens()
+                    .forEach(token -> table.add(
+                            token.name(),
+                            token.rights().stream().map(Right::label).collect(joining(",")),
+                            token.createdBy()));
+
             table.print(out);
         }
     }
@@ -85,9 +82,7 @@ final class TokenCommand {
 
         @Override
         void run(PrintWriter out) throws IOException {
-            try (HttpApi api = cluster.connect()) {
-                await(api.revokeToken(name));
-            }
+            cluster.ask(api -> api.revokeToken(name));
             out.println("The token '" + name + "' is revoked.");
         }
     }
