@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tls {
     /** Plain TCP. */
-    public static final Tls OFF = new Tls(null, null, null);
+    public static final Tls OFF = new Tls(null, null, null, null);
 
     static final String PROTOCOL = "TLSv1.3";
 
@@ -36,16 +37,22 @@ public final class Tls {
     private final @Nullable SslContext dialing;
     private final @Nullable SslContext binary;
     private final @Nullable SslContext http;
+    private final @Nullable Instant expiry;
 
-    private Tls(@Nullable SslContext dialing, @Nullable SslContext binary, @Nullable SslContext http) {
+    private Tls(
+            @Nullable SslContext dialing,
+            @Nullable SslContext binary,
+            @Nullable SslContext http,
+            @Nullable Instant expiry) {
         this.dialing = dialing;
         this.binary = binary;
         this.http = http;
+        this.expiry = expiry;
     }
 
     /** A client has no certificate, and does not listen. */
     public static Tls client(Trust trust) {
-        return new Tls(build(dialer(trust)), null, null);
+        return new Tls(build(dialer(trust)), null, null, null);
     }
 
     /** A node shows one certificate both as a listener and as a dialer. The file may go on with its issuers. */
@@ -66,7 +73,13 @@ public final class Tls {
                 build(SslContextBuilder.forServer(key, chain)
                         .trustManager(trust.managers())
                         .clientAuth(ClientAuth.OPTIONAL)),
-                build(SslContextBuilder.forServer(key, chain).trustManager(trust.managers())));
+                build(SslContextBuilder.forServer(key, chain).trustManager(trust.managers())),
+                own.getNotAfter().toInstant());
+    }
+
+    /** When the process's own certificate ends, if it has one. */
+    public Optional<Instant> expiry() {
+        return Optional.ofNullable(expiry);
     }
 
     /** Why a connection failed, if the other end cannot be trusted as it stands; trying again will not help. */

@@ -7,6 +7,8 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
 import dev.shardlog.search.DocumentClient;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +89,14 @@ final class ActionEndpoints {
                         DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs)));
     }
 
+    /** An update that returns its document is a read as well. */
+    private static Action allowed(Action action, Principal caller) {
+        if (action.source() != null && !caller.may(Right.READ)) {
+            throw Failure.invalid(caller.lacks(Right.READ) + ", so it cannot ask for '_source'");
+        }
+        return action;
+    }
+
     private CompletableFuture<Reply> write(
             ApiCall call, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
         String refresh = call.query().getOrDefault("refresh", "false");
@@ -99,7 +109,10 @@ final class ActionEndpoints {
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
         return offload.run(
                         call.body().length,
-                        () -> parse.get().stream().map(Item::new).toList())
+                        () -> parse.get().stream()
+                                .map(action -> allowed(action, call.caller()))
+                                .map(Item::new)
+                                .toList())
                 .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, patience, call.body().length))
                         .thenCompose(acks -> refresh.equals("false")
                                 ? completedFuture(true)

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class TokensTest {
     @AutoClose
-    private final Served served = new Served();
+    private final Served served = new Served(0, Gateway.LIMITS);
 
     private String create(String name, Right... rights) {
         return await(served.api.createToken(name, List.of(rights))).token();
@@ -42,6 +42,12 @@ class TokensTest {
                 POST /_log/producers               | write
                 POST /products/_append             | write
                 PUT /products                      | write
+                POST /_bulk                        | write
+                DELETE /products/_doc/1            | write
+                POST /_msearch                     | read
+                DELETE /products                   | operate
+                POST /_aliases                     | operate
+                POST /_log/switch/_rollback        | operate
                 DELETE /_log/consumers/audit       | operate
                 POST /_log/switch                  | operate
                 POST /_cluster/nodes/x/_declare_lost | operate
@@ -67,6 +73,17 @@ class TokensTest {
         String second = create("shop", Right.READ);
         assertThat(status(first, "GET /", "")).isEqualTo(401);
         assertThat(status(second, "GET /", "")).isEqualTo(200);
+    }
+
+    @Test
+    void anUpdateDoesNotLetAWriterRead() {
+        byte[] update = "{\"doc\": {}, \"_source\": true}".getBytes(UTF_8);
+        String authorization = "Bearer " + create("feed", Right.WRITE);
+        assertThat(served.start("POST", "/products/_update/1", update, "Authorization", authorization)
+                        .join()
+                        .json()
+                        .toString())
+                .contains("lacks the right 'read'");
     }
 
     @Test

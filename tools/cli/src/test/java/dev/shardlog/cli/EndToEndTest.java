@@ -2,16 +2,20 @@ package dev.shardlog.cli;
 
 import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LogPage;
+import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.node.local.Manifest;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.Minio;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -33,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +54,8 @@ class EndToEndTest {
     @TempDir
     Path dir;
 
+    private final StringBuffer everythingPrinted = new StringBuffer();
+
     private record Outcome(int status, String printed) {}
 
     private Outcome shardlog(String line) {
@@ -58,6 +65,7 @@ class EndToEndTest {
                 .setErr(new PrintWriter(printed, true))
                 .execute(Stream.concat(Stream.of(line.split(" ")), Stream.of("--dir", dir.toString()))
                         .toArray(String[]::new));
+        everythingPrinted.append(printed);
         return new Outcome(status, printed.toString());
     }
 
@@ -111,6 +119,90 @@ class EndToEndTest {
         assertThat(succeeds("status")).contains(SHARDS + " on brokers");
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
             assertHolds(api, acked, THERE_AND_BACK);
+        }
+    }
+
+    @Test
+    void overTlsANamedTokenWritesUntilItIsRevokedAndNoSecretShows() throws Exception {
+        succeeds("up --tls true --writers 1 --indexers 1 --object-stores 1 --shards " + SHARDS + " --port " + PORT);
+        LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        Manifest manifest = cluster.manifest();
+        Path tokenFile = dir.resolve("shop.token");
+        succeeds("token create shop --rights read,write --out " + tokenFile);
+        assertThat(succeeds("token list")).contains("shop", "read,write");
+        String token = Files.readString(tokenFile).strip();
+        String asShop = " --url " + manifest.urls().getFirst() + " --token-file " + tokenFile;
+        assertThat(fails("status" + asShop)).contains("not trusted");
+        asShop += " --ca " + manifest.ca();
+        assertThat(succeeds("status --json" + asShop)).contains("certificate_expires_s");
+        assertThat(fails("switch --to objects" + asShop)).contains("lacks the right 'operate'");
+
+        List<Write> one = List.of(Write.delete("products", "none"));
+        try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), token, manifest.trust())) {
+            Producer producer = client.newProducer(ProducerOptions.DEFAULT);
+            Map<String, Ack> acked = new ConcurrentHashMap<>();
+            underLoad(client, acked, "switch --to objects", "switch --to brokers");
+            assertHolds(client.http(), acked, THERE_AND_BACK);
+
+            // A writer that has just started does not know the token yet, and must not turn it away for good.
+            cluster.kill("writer-1");
+            CompletableFuture<List<Ack>> acrossTheRestart = producer.append(one);
+            succeeds("up --node writer-1");
+            await(acrossTheRestart);
+            succeeds("wait");
+
+            succeeds("token revoke shop");
+            // It holds on the writer once that has heard of it.
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            await(producer.append(one));
+                        }
+                    })
+                    .hasMessageContaining("revoked");
+        }
+        assertThat(fails("status" + asShop)).contains("revoked");
+
+        for (Manifest.Entry node : manifest.nodes()) {
+            everythingPrinted.append(Files.readString(cluster.log(node.name())));
+            everythingPrinted.append(cluster.process(node.name())
+                    .orElseThrow()
+                    .info()
+                    .commandLine()
+                    .orElseThrow());
+        }
+        Secrets secrets = Secrets.read(dir.resolve("writer-1/secrets.yaml"));
+        assertThat(everythingPrinted)
+                .contains("listens on", "--config")
+                .doesNotContain(
+                        secrets.secret(),
+                        secrets.token(),
+                        secrets.bucket().secretKey(),
+                        token.substring(token.lastIndexOf('.') + 1),
+                        "PRIVATE KEY");
+    }
+
+    @Test
+    @Tag("outside")
+    void theLogGoesToMinioAndBack(@TempDir Path store) throws Exception {
+        try (Minio minio = new Minio(store)) {
+            BucketConfig bucket = minio.config();
+            Path file = Files.writeString(
+                    store.resolve("bucket.yaml"),
+                    "{endpoints: ['%s'], region: %s, name: %s, keys: {access_key: %s, secret_key: %s}}"
+                            .formatted(
+                                    bucket.endpoints().getFirst(),
+                                    bucket.region(),
+                                    bucket.name(),
+                                    bucket.keys().accessKey(),
+                                    bucket.keys().secretKey()));
+            succeeds("up --bucket " + file + " --shards " + SHARDS + " --port " + PORT);
+            Manifest manifest = Manifest.read(dir);
+            assertThat(manifest.options().objectStores()).isZero();
+            Map<String, Ack> acked = new ConcurrentHashMap<>();
+            try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+                underLoad(client, acked, "switch --to objects", "switch --to brokers");
+            assertHolds(client.http(), acked, THERE_AND_BACK);
+            }
         }
     }
 

@@ -87,7 +87,10 @@ public final class Host {
                     config.apiUrl(),
                     0,
                     Liveness.UP);
-            presence = new MeteredPresence(loop, new Membership(loop, metadata(), self));
+            presence = new MeteredPresence(
+                    loop,
+                    new Membership(loop, metadata(), self),
+                    node.credentials().tls());
         }
         return presence;
     }

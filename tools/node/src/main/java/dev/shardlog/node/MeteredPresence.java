@@ -1,6 +1,7 @@
 package dev.shardlog.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.shardlog.host.Tls;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
@@ -9,16 +10,18 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Adds the process's CPU time to whatever its role reports. */
+/** Adds the process's CPU time, and the end of its certificate, to whatever its role reports. */
 final class MeteredPresence implements Presence {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Presence presence;
+    private final Tls tls;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
 
-    MeteredPresence(Loop loop, Presence presence) {
+    MeteredPresence(Loop loop, Presence presence, Tls tls) {
+        this.tls = tls;
         this.presence = presence;
         loop.every(PERIOD, () -> {
             cpuMicros = system.getProcessCpuTime() / 1000;
@@ -46,6 +49,7 @@ final class MeteredPresence implements Presence {
         condition = now;
         Map<String, Long> figures = new TreeMap<>(now.figures());
         figures.put("cpu_micros", cpuMicros);
+        tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
         presence.report(new Condition(now.waitingFor(), figures));
     }
 }
