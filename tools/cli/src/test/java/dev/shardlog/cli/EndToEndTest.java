@@ -201,7 +201,7 @@ class EndToEndTest {
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
                 underLoad(client, acked, "switch --to objects", "switch --to brokers");
-            assertHolds(client.http(), acked, THERE_AND_BACK);
+                assertHolds(client.http(), acked, THERE_AND_BACK);
             }
         }
     }
