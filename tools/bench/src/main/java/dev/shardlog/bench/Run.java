@@ -1,5 +1,6 @@
 package dev.shardlog.bench;
 
+import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Generator;
@@ -8,6 +9,7 @@ import dev.shardlog.bench.load.Traffic;
 import dev.shardlog.bench.load.Workload;
 import dev.shardlog.bench.metrics.Cleanup;
 import dev.shardlog.bench.metrics.Clock;
+import dev.shardlog.bench.metrics.Figure;
 import dev.shardlog.bench.metrics.Gauges;
 import dev.shardlog.bench.metrics.Measures;
 import dev.shardlog.bench.metrics.Spread;
@@ -39,7 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One scenario on one cluster: preload, load and timeline, then the verdict and the metrics. */
@@ -57,6 +58,8 @@ public final class Run {
      */
     public record Options(boolean randomFaults, boolean awaitCleanup) {}
 
+    private record Ended(Findings findings, List<Switches.Order> orders, List<Hit> hits) {}
+
     private final Site site;
     private final Options options;
     private final Stage stage;
@@ -68,6 +71,7 @@ public final class Run {
     private final Queries queries;
     private final Timeline timeline;
     private final Follower checker;
+    private final Meeting meeting;
     private final List<Follower> followers = new ArrayList<>();
 
     private Run(Site site, Options options, Stage stage, Traffic traffic, boolean indexed, ShardList first) {
@@ -81,6 +85,7 @@ public final class Run {
         gauges = new Gauges(
                 stage, traffic, () -> site.nodes().map(Nodes::residentBytes).orElse(Map.of()));
         queries = new Queries(stage, traffic);
+        meeting = new Meeting(stage);
         timeline =
                 new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
         checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of()), auditor);
@@ -93,6 +98,20 @@ public final class Run {
 
     public static Report execute(Scenario scenario, Catalog catalog, Site site, Options options, Consumer<String> say)
             throws InterruptedException {
+        Ended ended = execute(scenario, Part.WHOLE, catalog, site, options, say);
+        return ended.findings().report(ended.orders(), ended.hits());
+    }
+
+    /** Runs one generator's share, while the other parts run elsewhere on the same cluster. */
+    public static Findings executePart(Scenario scenario, Part part, Catalog catalog, Site site, Consumer<String> say)
+            throws InterruptedException {
+        return execute(scenario, part, catalog, site, new Options(false, false), say)
+                .findings();
+    }
+
+    private static Ended execute(
+            Scenario scenario, Part part, Catalog catalog, Site site, Options options, Consumer<String> say)
+            throws InterruptedException {
         HttpApi api = site.api();
         Status status = Calls.insist(api::status);
         boolean indexed = status.nodes().stream().anyMatch(node -> node.role().equals(Role.INDEXER.label()));
@@ -100,7 +119,11 @@ public final class Run {
         backends.addAll(List.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS));
         Preflight.check(
                 scenario, status.shards(), backends, indexed, site.nodes().isPresent());
-        Workload workload = new Workload(scenario, catalog, indexFor(site), status.shards());
+        if (part.count() > status.shards()) {
+            throw Failure.invalid(status.shards() + " shards cannot be shared among " + part.count() + " parts");
+        }
+        String index = part.equals(Part.WHOLE) ? indexFor(site) : "bench-" + part.run();
+        Workload workload = new Workload(scenario, catalog, index, status.shards());
         History history = new History(tails(api), new Verdict());
         Clock clock = new Clock();
         Consumer<String> timed = text -> say.accept(
@@ -108,7 +131,7 @@ public final class Run {
                         ? " ".repeat(10) + text
                         : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
         try (Crew crew = new Crew()) {
-            Stage stage = new Stage(scenario, workload, api, history, clock, crew, timed);
+            Stage stage = new Stage(scenario, part, workload, api, history, clock, crew, timed);
             try (Traffic traffic = new Traffic(stage, site::connect)) {
                 Run run = new Run(site, options, stage, traffic, indexed, Calls.insist(api::chains));
                 try (AtExit _ = new AtExit(run::unregister)) {
@@ -118,12 +141,13 @@ public final class Run {
         }
     }
 
-    private Report run() throws InterruptedException {
+    private Ended run() throws InterruptedException {
         Scenario scenario = stage.scenario();
         Generator generator = new Generator(stage, traffic);
         boolean live = prepare(generator);
 
-        stage.clock().start();
+        stage.clock().startAt(meeting.agreeOnStartMs());
+        stage.clock().sleepUntil(0);
         gauges.sampleClients();
         List<Thread> load = new ArrayList<>(generator.start());
         stage.crew().start(switches::watch);
@@ -144,7 +168,7 @@ public final class Run {
         }
         double releasedS = readToTheEnd();
         // The index is compared meanwhile, so that a long comparison gives cleanup no extra time.
-        Thread comparing = stage.crew().start(auditor::close);
+        Thread comparing = stage.crew().start(this::compare);
         double lastNeedS = scenario.consumers().stream()
                 .flatMap(consumer -> consumer.lag().stream())
                 .map(Scenario.Lag::toS)
@@ -154,15 +178,26 @@ public final class Run {
                 : Double.NaN;
         comparing.join();
         site.nodes().ifPresent(nodes -> nodes.judge(stage.verdict()));
-        return report(generator, uncollected);
+        return new Ended(findings(generator, uncollected), switches.orders(), timeline.hits());
+    }
+
+    private void compare() throws InterruptedException {
+        Auditor.Counts own = auditor.close();
+        long[] all = meeting.gather("done", own.documents(), own.inStock());
+        if (indexed && stage.part().leads()) {
+            auditor.compareCounts(new Auditor.Counts(all[0], all[1]));
+        }
     }
 
     /** Returns whether the checker follows the log live. */
     private boolean prepare(Generator generator) throws InterruptedException {
         Scenario scenario = stage.scenario();
-        if (indexed) {
+        if (indexed && stage.part().leads()) {
             String mappings = "{\"mappings\": " + stage.workload().catalog().mappings() + "}";
             Calls.await(stage.api().call("PUT", "/" + stage.index(), mappings));
+        }
+        if (indexed && !stage.part().leads()) {
+            awaitIndex();
         }
         checker.register();
         // With no reader during the load, the servers' CPU is that of the log alone.
@@ -202,6 +237,17 @@ public final class Run {
         return live;
     }
 
+    private void awaitIndex() throws InterruptedException {
+        Calls.insist(() -> stage.api()
+                .call("GET", "/" + stage.index() + "/_mapping", "")
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.kind() == Failure.Kind.NOT_FOUND
+                            ? Failure.retryable("part 1 has not created the index")
+                            : failure;
+                }));
+    }
+
     /** Returns when every consumer had passed the whole log. */
     private double readToTheEnd() throws InterruptedException {
         // An abandoned write may still land, so the tails count only once they stand still.
@@ -229,13 +275,13 @@ public final class Run {
         return Cleanup.uncollectedFraction(stage, traffic.bytes(), retentionS, releasedS);
     }
 
-    private Report report(Generator generator, double uncollected) {
+    private Findings findings(Generator generator, double uncollected) {
         List<Follower.CatchUp> catchUps = followers.stream()
                 .flatMap(follower -> follower.catchUps().stream())
                 .toList();
         Measures measures = new Measures(
                 stage, queries, switches, timeline.hits(), catchUps, gauges, generator.lateness(), uncollected);
-        Map<String, Double> metrics = measures.all();
+        Map<String, Figure> metrics = measures.all();
         Spread late = Spread.of(List.of(generator.lateness()), 0, Double.POSITIVE_INFINITY);
         stage.verdict().tested(Promise.GENERATOR_KEEPS_TIME, late.count());
         if (late.p99() > MOST_LATE_MS) {
@@ -245,19 +291,15 @@ public final class Run {
             stage.say().accept("the first query to fail: " + queries.firstFailure());
         }
         List<Waits> waits = stage.history().waits(Set.of());
-        return new Report(
-                stage.scenario().name(),
+        Scenario scenario = stage.scenario();
+        return new Findings(
+                scenario.name(),
+                stage.part(),
                 stage.verdict().outcomes(),
-                stage.scenario().checks().stream()
-                        .map(check -> new Report.Judged(check, measures.of(check)))
-                        .toList(),
+                scenario.checks(),
+                scenario.checks().stream().map(measures::of).toList(),
                 metrics,
-                IntStream.range(0, (int) Math.ceil(stage.scenario().durationS()))
-                        .parallel()
-                        .mapToObj(second -> Spread.of(waits, second, second + 1))
-                        .toList(),
-                switches.orders(),
-                timeline.hits());
+                Spread.bySecond(waits, 0, Double.POSITIVE_INFINITY, scenario.durationS()));
     }
 
     /** Says how the writes are doing, every ten seconds, and names a broken promise as soon as it is seen. */
@@ -283,9 +325,9 @@ public final class Run {
         }
     }
 
-    /** A consumer left on a cluster that lives on would hold back its cleanup for ever. */
+    /** A consumer left on a cluster that lives on would hold back its cleanup for ever. The leading part ends last. */
     private void unregister() {
-        if (site.nodes().isEmpty()) {
+        if (site.nodes().isEmpty() && stage.part().leads()) {
             Stream.concat(Stream.of(checker), followers.stream()).forEach(Follower::unregister);
         }
     }

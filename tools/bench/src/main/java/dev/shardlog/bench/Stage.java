@@ -9,6 +9,7 @@ import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.HttpApi;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * What the parts of one run share.
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  */
 public record Stage(
         Scenario scenario,
+        Part part,
         Workload workload,
         HttpApi api,
         History history,
@@ -32,12 +34,22 @@ public record Stage(
         return history.shards();
     }
 
+    /** The shards that this generator writes and judges. */
+    public int[] ownShards() {
+        return part.shards(shards()).toArray();
+    }
+
     public String index() {
         return workload.index();
     }
 
-    /** Each part draws from a stream of its own, so that its choices follow from the seed alone. */
-    public SplittableRandom random(String part) {
-        return new SplittableRandom(Hashes.mix(scenario.seed(), part.hashCode()));
+    /** Each user draws from a stream of its own, so that its choices follow from the seed alone. */
+    public SplittableRandom random(String user) {
+        return new SplittableRandom(Hashes.mix(scenario.seed(), user.hashCode()));
+    }
+
+    /** What only one part of a run draws must not come from a stream that all of them follow. */
+    public RandomGenerator contents(RandomGenerator common) {
+        return part.count() == 1 ? common : new SplittableRandom(Hashes.mix(common.nextLong(), part.number()));
     }
 }

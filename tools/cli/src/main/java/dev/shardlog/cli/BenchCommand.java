@@ -1,5 +1,7 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.bench.Findings;
+import dev.shardlog.bench.Part;
 import dev.shardlog.bench.Report;
 import dev.shardlog.bench.ReportPage;
 import dev.shardlog.bench.Run;
@@ -48,6 +50,12 @@ final class BenchCommand extends Action {
     @Option(names = "--port", paramLabel = "PORT", description = "The cluster's first port (default: a free range).")
     private @Nullable Integer port;
 
+    @Option(
+            names = "--part",
+            paramLabel = "RUN:N/COUNT",
+            description = "With --url: be one of many generators, and write RUN-N.part for bench-merge.")
+    private @Nullable String part;
+
     @Mixin
     private ClusterAccess access = new ClusterAccess();
 
@@ -56,6 +64,10 @@ final class BenchCommand extends Action {
         Scenario scenario = ScenarioFile.read(file, overrides);
         if (access.hasUrlOption() && randomFaults) {
             throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");
+        }
+        if (part != null) {
+            runPart(scenario, Part.parse(part), out);
+            return;
         }
         if (json != null) {
             // A report that cannot be written should show now, not after an hour; nor may an old one pass for new.
@@ -81,5 +93,22 @@ final class BenchCommand extends Action {
         out.println();
         report.print(out);
         exitStatus = report.passed() ? 0 : 1;
+    }
+
+    private void runPart(Scenario scenario, Part share, PrintWriter out) throws IOException, InterruptedException {
+        if (!access.isRemote() || json != null) {
+            throw Failure.invalid("--part needs --url, and leaves --json to bench-merge");
+        }
+        Path saved = Path.of(share.run() + "-" + share.number() + ".part");
+        Files.write(saved, new byte[0]);
+        Findings findings;
+        try (Site site = Site.running(access.urls(), access.token(), access.trust())) {
+            findings = Run.executePart(scenario, share, new MadeUpCatalog(scenario.seed()), site, out::println);
+        }
+        findings.write(saved);
+        out.println("\nThis part alone; give " + saved + " and the others to bench-merge:");
+        Report own = findings.report();
+        own.print(out);
+        exitStatus = own.promisesKept() ? 0 : 1;
     }
 }

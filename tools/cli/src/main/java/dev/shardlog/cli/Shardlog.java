@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ConsumersCommand.class,
             LoadCommand.class,
             BenchCommand.class,
+            BenchMergeCommand.class,
             InitCommand.class,
             CertsCommand.class,
             TokenCommand.class,

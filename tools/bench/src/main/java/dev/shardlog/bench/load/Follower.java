@@ -23,13 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A registered consumer that reads every shard through the API, lags as it is told to, and commits as it goes. */
+/** A registered consumer that reads the log through the API, lags as it is told to, and commits as it goes. The parts of a run share one, and each reads its own shards. */
 public final class Follower {
     /** How long after the end of a lag the consumer was within two seconds of the tail. */
     public record CatchUp(double fromS, double tookS) {}
@@ -48,7 +48,7 @@ public final class Follower {
     private final String name;
     private final Audit audit;
     private final Semaphore pages = new Semaphore(PAGES_IN_FLIGHT);
-    private final List<Reading> readings = new ArrayList<>();
+    private final Map<Integer, Reading> readings = new ConcurrentSkipListMap<>();
     private final List<Thread> readers = new ArrayList<>();
     private final Map<Double, Double> catchUps = new ConcurrentHashMap<>();
     private final CountDownLatch joined = new CountDownLatch(1);
@@ -75,18 +75,15 @@ public final class Follower {
     public void register() throws InterruptedException {
         Map<Integer, Long> heads =
                 Calls.insist(() -> stage.api().registerConsumer(name)).positions();
-        for (int shard = 0; shard < stage.shards(); shard++) {
+        for (int shard : stage.ownShards()) {
             History.OfShard history = stage.history().of(shard);
             long from = Math.max(history.ledger().base(), heads.getOrDefault(shard, 0L));
-            readings.add(new Reading(name, shard, from, history.agreement(), stage.verdict()));
+            readings.put(shard, new Reading(name, shard, from, history.agreement(), stage.verdict()));
         }
     }
 
     public void start() {
-        for (int shard = 0; shard < stage.shards(); shard++) {
-            int mine = shard;
-            readers.add(stage.crew().start(() -> read(mine)));
-        }
+        readings.forEach((shard, reading) -> readers.add(stage.crew().start(() -> read(shard, reading))));
         stage.crew().start(this::commitAsItGoes);
         if (!spec.lag().isEmpty()) {
             readers.add(stage.crew().start(this::timeCatchUps));
@@ -108,8 +105,7 @@ public final class Follower {
         stopped = true;
         readers.forEach(Thread::interrupt);
         Crew.join(readers);
-        for (int shard = 0; shard < tails.length; shard++) {
-            Reading reading = readings.get(shard);
+        readings.forEach((shard, reading) -> {
             reading.close(reading.next() == tails[shard]);
             if (reading.next() < tails[shard]) {
                 stage.verdict()
@@ -118,7 +114,7 @@ public final class Follower {
                                 name + " could not read shard " + shard + " past " + reading.next() + " of "
                                         + tails[shard]);
             }
-        }
+        });
         Calls.insist(() -> stage.api().commit(name, positions()));
     }
 
@@ -136,8 +132,7 @@ public final class Follower {
                 .toList();
     }
 
-    private void read(int shard) throws InterruptedException {
-        Reading reading = readings.get(shard);
+    private void read(int shard, Reading reading) throws InterruptedException {
         Ledger ledger = stage.history().of(shard).ledger();
         Clock clock = stage.clock();
         clock.sleepUntil(clock.nowS() + PACE_S * shard / stage.shards());
@@ -219,8 +214,7 @@ public final class Follower {
                 recent.removeFirst();
             }
             long[] goal = recent.getFirst().ends();
-            if (IntStream.range(0, goal.length)
-                    .allMatch(shard -> readings.get(shard).next() >= goal[shard])) {
+            if (positions().entrySet().stream().allMatch(at -> at.getValue() >= goal[at.getKey()])) {
                 catchUps.replaceAll((endS, tookS) -> endS <= nowS ? Math.min(tookS, nowS - endS) : tookS);
             }
             stage.clock().sleepUntil(nowS + TICK_S);
@@ -228,13 +222,12 @@ public final class Follower {
     }
 
     private Map<Integer, Long> positions() {
-        return IntStream.range(0, readings.size())
-                .boxed()
+        return readings.entrySet().stream()
                 .collect(Collectors.toMap(
-                        shard -> shard, shard -> readings.get(shard).next()));
+                        Map.Entry::getKey, own -> own.getValue().next()));
     }
 
     private long progress() {
-        return readings.stream().mapToLong(Reading::next).sum();
+        return readings.values().stream().mapToLong(Reading::next).sum();
     }
 }

@@ -34,6 +34,7 @@ public final class Generator {
         final Scenario.Producers group;
         final ShardlogClient client;
         final RandomGenerator random;
+        final RandomGenerator contents;
         final Weighted mix;
         final Sender[] senders;
         final double[] diesAtS;
@@ -43,6 +44,7 @@ public final class Generator {
             this.group = group;
             this.client = client;
             this.random = random;
+            this.contents = stage.contents(random);
             this.mix = Workload.mix(group);
             this.senders = new Sender[count];
             this.diesAtS = new double[count];
@@ -60,12 +62,18 @@ public final class Generator {
             }
             List<Workload.Drawn> writes = new ArrayList<>(group.batch());
             for (int i = 0; i < group.batch(); i++) {
-                writes.add(stage.workload().draw(mix, dueS, random));
+                Op op = Workload.op(mix, random);
+                Workload.Aim aim = stage.workload().aim(dueS, random);
+                if (stage.part().has(aim.shard())) {
+                    writes.add(stage.workload().draw(op, aim, contents));
+                }
             }
-            Batch batch = new Batch(writes, dueS);
-            stage.clock().sleepUntil(dueS);
-            lateness.record(dueS, stage.clock().nowS() - dueS, 1);
-            senders[producer].send(batch);
+            if (!writes.isEmpty()) {
+                Batch batch = new Batch(writes, dueS);
+                stage.clock().sleepUntil(dueS);
+                lateness.record(dueS, stage.clock().nowS() - dueS, 1);
+                senders[producer].send(batch);
+            }
             drawDue();
         }
 
@@ -86,7 +94,7 @@ public final class Generator {
         this.stage = stage;
         this.traffic = traffic;
         int laneCount = Math.clamp(
-                (long) Math.ceil(stage.scenario().rate().peak() / WRITES_PER_S_PER_LANE),
+                (long) Math.ceil(stage.scenario().rate().peak() / stage.part().count() / WRITES_PER_S_PER_LANE),
                 1,
                 stage.scenario().producers().stream()
                         .mapToInt(Scenario.Producers::count)
@@ -114,16 +122,15 @@ public final class Generator {
     /** Upserts the keys that exist before time 0, as fast as the cluster takes them, and returns how many. */
     public long preload() throws InterruptedException {
         Workload workload = stage.workload();
-        RandomGenerator random = stage.random("preload");
+        RandomGenerator random = stage.contents(stage.random("preload"));
+        int[] shards = stage.ownShards();
         Sender sender = traffic.errands();
         Deque<Batch> inFlight = new ArrayDeque<>();
         List<Workload.Drawn> writes = new ArrayList<>();
-        long total = IntStream.range(0, stage.shards())
-                .mapToLong(workload::preloaded)
-                .sum();
+        long total = IntStream.of(shards).mapToLong(workload::preloaded).sum();
         long made = 0;
         for (int rank = 0; made < total; rank++) {
-            for (int shard = 0; shard < stage.shards(); shard++) {
+            for (int shard : shards) {
                 if (rank < workload.preloaded(shard)) {
                     writes.add(workload.write(Op.UPSERT, shard, rank, random));
                     made++;

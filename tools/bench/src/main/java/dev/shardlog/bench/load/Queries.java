@@ -87,9 +87,13 @@ public final class Queries {
                 nextS < endS;
                 nextS = spec.rate().next(nextS, endS, 1, random)) {
             double dueS = nextS;
-            Workload.Drawn write = stage.workload().draw(Op.SET, dueS, random);
+            Workload.Drawn write =
+                    stage.workload().draw(Op.SET, stage.workload().aim(dueS, random), random);
             int kind = kinds.draw(random);
             String search = kind == 2 ? filter(catalog, random) : text(catalog.words(random));
+            if (!stage.part().has(write.shard())) {
+                continue;
+            }
             stage.clock().sleepUntil(dueS);
             if (!room.tryAcquire()) {
                 fail(dueS, MOST_IN_FLIGHT + " queries were unanswered");
@@ -159,6 +163,9 @@ public final class Queries {
         for (long number = 0; number < stage.scenario().durationS() * PROBES_PER_S; number++) {
             double dueS = number / PROBES_PER_S;
             Write write = Write.upsert(stage.index(), "probe-" + number, "{\"probe\":" + number + "}");
+            if (!stage.part().has(write.shard(stage.shards()))) {
+                continue;
+            }
             stage.clock().sleepUntil(dueS);
             unseen.put(number, new Probe(write.shard(stage.shards()), dueS));
             traffic.errands().send(new Batch(List.of(new Workload.Drawn(write.shard(stage.shards()), write)), dueS));

@@ -22,6 +22,9 @@ public final class Workload {
     /** A write and its shard. */
     public record Drawn(int shard, Write write) {}
 
+    /** Where a write goes: to one of a shard's first {@code hotKeys} keys, or to any of its keys if that is 0. */
+    record Aim(int shard, int hotKeys) {}
+
     private record HotKeys(Scenario.Hot spec, List<Integer> shards) {}
 
     private static final List<Op> OPS = List.of(Op.UPSERT, Op.SET, Op.ADD, Op.DELETE);
@@ -81,16 +84,17 @@ public final class Workload {
         return new Weighted(OPS.stream().mapToDouble(op -> group.mix().getOrDefault(op.label(), 0.0)));
     }
 
-    Drawn draw(Weighted mix, double timeS, RandomGenerator random) {
-        return draw(OPS.get(mix.draw(random)), timeS, random);
+    static Op op(Weighted mix, RandomGenerator random) {
+        return OPS.get(mix.draw(random));
     }
 
-    Drawn draw(Op op, double timeS, RandomGenerator random) {
+    /** Every part of a run draws the same aims, and makes only the writes of its own shards. */
+    Aim aim(double timeS, RandomGenerator random) {
         double point = random.nextDouble();
         if (quietWritesPerS > 0) {
             point -= quietWritesPerS / scenario.rate().at(timeS);
             if (point < 0) {
-                return inShard(op, quietShards.get(random.nextInt(quietShards.size())), random);
+                return new Aim(quietShards.get(random.nextInt(quietShards.size())), 0);
             }
         }
         for (HotKeys keys : hot) {
@@ -98,12 +102,17 @@ public final class Workload {
                 point -= keys.spec().share();
                 if (point < 0) {
                     int shard = keys.shards().get(random.nextInt(keys.shards().size()));
-                    int rank = random.nextInt(Math.min(keys.spec().keysPerShard(), products[shard].length));
-                    return write(op, shard, rank, random);
+                    return new Aim(shard, Math.min(keys.spec().keysPerShard(), products[shard].length));
                 }
             }
         }
-        return inShard(op, busyShards[shardRanks.draw(random)], random);
+        return new Aim(busyShards[shardRanks.draw(random)], 0);
+    }
+
+    Drawn draw(Op op, Aim aim, RandomGenerator random) {
+        return aim.hotKeys() == 0
+                ? inShard(op, aim.shard(), random)
+                : write(op, aim.shard(), random.nextInt(aim.hotKeys()), random);
     }
 
     /** A write that changes the stock of one of a shard's products. */

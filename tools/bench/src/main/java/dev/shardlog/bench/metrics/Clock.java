@@ -11,9 +11,9 @@ public final class Clock {
     private volatile long zeroNs = System.nanoTime() + UNSTARTED_NS;
     private volatile long zeroWallMs;
 
-    public void start() {
-        zeroWallMs = System.currentTimeMillis();
-        zeroNs = System.nanoTime();
+    public void startAt(long wallMs) {
+        zeroWallMs = wallMs;
+        zeroNs = System.nanoTime() + (wallMs - System.currentTimeMillis()) * 1_000_000;
     }
 
     public double nowS() {

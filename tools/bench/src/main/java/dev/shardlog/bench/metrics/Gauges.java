@@ -58,6 +58,9 @@ public final class Gauges {
         if (!resident.isEmpty()) {
             peakResidentBytes.merge("all", resident.values().stream().reduce(0L, Long::sum), Math::max);
         }
+        if (!stage.part().leads()) {
+            return;
+        }
         double askedS = stage.clock().nowS();
         Calls.attempt(stage.api().status()).ifPresent(status -> {
             status.nodes().stream()
@@ -104,7 +107,7 @@ public final class Gauges {
         return gets.between(fromS, toS);
     }
 
-    double attemptsPerWrite(double fromS, double toS) {
-        return attempts.between(fromS, toS) / writes.between(fromS, toS);
+    Figure attemptsPerWrite(double fromS, double toS) {
+        return new Figure.Ratio(attempts.between(fromS, toS), writes.between(fromS, toS));
     }
 }

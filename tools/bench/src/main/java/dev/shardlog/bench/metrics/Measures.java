@@ -3,6 +3,9 @@ package dev.shardlog.bench.metrics;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Queries;
+import dev.shardlog.bench.metrics.Figure.Ratio;
+import dev.shardlog.bench.metrics.Figure.Total;
+import dev.shardlog.bench.metrics.Figure.Worst;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Metric;
 import dev.shardlog.bench.scenario.Scenario;
@@ -45,7 +48,7 @@ public record Measures(
         }
     }
 
-    public double of(Scenario.Check check) {
+    public Figure of(Scenario.Check check) {
         Optional<String> event = Optional.ofNullable(check.event());
         double eventFromS = 0;
         double eventToS = FOR_EVER;
@@ -71,33 +74,35 @@ public record Measures(
     }
 
     /** Every metric of the whole run, then the figures that help to read them, by name. */
-    public Map<String, Double> all() {
-        Map<String, Double> all = new LinkedHashMap<>();
+    public Map<String, Figure> all() {
+        Map<String, Figure> all = new LinkedHashMap<>();
         double loadS = stage.scenario().durationS();
         double peakAtS = stage.scenario().rate().peakAtS();
         double fullS = peakAtS < loadS ? Math.max(0, peakAtS) : 0;
         Spread full = Spread.of(stage.history().waits(Set.of()), fullS, loadS);
+        double finished = (double) (full.count() - full.unfinished());
         Map<String, Double> coreSeconds = gauges.coreSeconds(fullS, loadS);
         double allCoreSeconds = sum(coreSeconds);
-        coreSeconds.forEach((role, seconds) -> all.put("cpu_cores." + role, seconds / (loadS - fullS)));
-        all.put("cpu_cores.all", allCoreSeconds / (loadS - fullS));
-        all.put("generator_cpu_cores", gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS));
-        gauges.peakResidentBytes().forEach((role, bytes) -> all.put("peak_resident_mb." + role, bytes / 1e6));
+        coreSeconds.forEach((role, seconds) -> all.put("cpu_cores." + role, new Worst(seconds / (loadS - fullS))));
+        all.put("cpu_cores.all", new Worst(allCoreSeconds / (loadS - fullS)));
+        all.put("generator_cpu_cores", new Total(gauges.ownCoreSeconds(fullS, loadS) / (loadS - fullS)));
+        gauges.peakResidentBytes()
+                .forEach((role, bytes) -> all.put("peak_resident_mb." + role, new Worst(bytes / 1e6)));
         all.put(
                 "generator_late_p99_ms",
-                Spread.of(List.of(lateness), 0, FOR_EVER).p99());
-        all.put("full_rate_writes_per_s", (double) (full.count() - full.unfinished()) / (loadS - fullS));
-        all.put("full_rate_writes_per_core_s", (double) (full.count() - full.unfinished()) / allCoreSeconds);
-        all.put("full_rate_ack_p50_ms", full.p50());
-        all.put("full_rate_ack_p99_ms", full.p99());
-        all.put("faults", (double) hits.size());
-        all.put("switches", (double) switches.orders().size());
+                new Worst(Spread.of(List.of(lateness), 0, FOR_EVER).p99()));
+        all.put("full_rate_writes_per_s", new Total(finished / (loadS - fullS)));
+        all.put("full_rate_writes_per_core_s", new Ratio(finished, allCoreSeconds));
+        all.put("full_rate_ack_p50_ms", quantile(0.5, full));
+        all.put("full_rate_ack_p99_ms", quantile(0.99, full));
+        all.put("faults", new Worst(hits.size()));
+        all.put("switches", new Worst(switches.orders().size()));
         Spread acks = acks(Scope.WHOLE);
-        all.put("writes", (double) acks.count());
+        all.put("writes", new Total((double) acks.count()));
         for (Metric metric : Metric.values()) {
             all.put(metric.label(), of(metric, Scope.WHOLE, () -> acks));
         }
-        steady(fullS, loadS).forEach((backend, ms) -> all.put("steady_worst_shard_p99_ms." + backend, ms));
+        steady(fullS, loadS).forEach((backend, ms) -> all.put("steady_worst_shard_p99_ms." + backend, new Worst(ms)));
         for (Event event : stage.scenario().timeline()) {
             Scope own = new Scope(0, FOR_EVER, Optional.of(event.id()), Set.of());
             List<Metric> metrics = event instanceof Event.Switch
@@ -108,49 +113,60 @@ public record Measures(
         return all;
     }
 
-    private double of(Metric metric, Scope scope) {
+    private Figure of(Metric metric, Scope scope) {
         return of(metric, scope, () -> acks(scope));
     }
 
-    private double of(Metric metric, Scope scope, Supplier<Spread> acks) {
+    private Figure of(Metric metric, Scope scope, Supplier<Spread> acks) {
         double fromS = Math.max(0, scope.fromS());
         double toS = Math.min(scope.toS(), stage.scenario().durationS());
         return switch (metric) {
-            case JOIN_WORST_SHARD_P99_MS -> join(scope);
-            case ACK_P50_MS -> acks.get().p50();
-            case ACK_P99_MS -> acks.get().p99();
-            case ACK_MAX_MS -> acks.get().max();
-            case ACK_WORST_SECOND_P99_MS -> acks.get().worstSecondP99();
-            case VISIBLE_P99_MS -> visible(scope).p99();
-            case VISIBLE_WORST_SECOND_P99_MS -> visible(scope).worstSecondP99();
+            case JOIN_WORST_SHARD_P99_MS -> new Worst(join(scope));
+            case ACK_P50_MS -> quantile(0.5, acks.get());
+            case ACK_P99_MS -> quantile(0.99, acks.get());
+            case ACK_MAX_MS -> quantile(1, acks.get());
+            case ACK_WORST_SECOND_P99_MS -> worstSecondP99(stage.history().waits(scope.spared()), fromS, toS);
+            case VISIBLE_P99_MS -> quantile(0.99, visible(scope));
+            case VISIBLE_WORST_SECOND_P99_MS -> worstSecondP99(queries.visible(scope.spared()), fromS, toS);
             case SWITCH_S ->
-                worst(switches.orders().stream()
-                        .filter(order -> scope.holds(order.id(), order.orderedS()))
+                new Worst(worst(switches.orders().stream()
+                        // Only the part that gives the orders watches them closely.
+                        .filter(order -> stage.part().leads() && scope.holds(order.id(), order.orderedS()))
                         .filter(order -> !order.replaced() || scope.event().isPresent())
-                        .mapToDouble(order -> order.doneS() - order.orderedS()));
+                        .mapToDouble(order -> order.doneS() - order.orderedS())));
             case RECOVER_S ->
-                worst(hits.stream()
+                new Worst(worst(hits.stream()
                         .filter(hit -> scope.holds(hit.id(), hit.fromS()))
-                        .mapToDouble(Hit::recoverS));
+                        .mapToDouble(Hit::recoverS)));
             case CATCH_UP_S ->
-                worst(catchUps.stream()
+                new Worst(worst(catchUps.stream()
                         .filter(lag -> lag.fromS() >= scope.fromS() && lag.fromS() <= scope.toS())
-                        .mapToDouble(Follower.CatchUp::tookS));
-            case QUERY_P99_MS -> asked(scope).p99();
+                        .mapToDouble(Follower.CatchUp::tookS)));
+            case QUERY_P99_MS -> quantile(0.99, asked(scope));
             case QUERY_FAILED_FRACTION -> {
                 Spread asked = asked(scope);
-                yield (double) asked.unfinished() / (double) asked.count();
+                yield new Ratio((double) asked.unfinished(), (double) asked.count());
             }
             case ATTEMPTS_PER_WRITE ->
                 gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
-            case OBJECT_PUTS_PER_S -> gauges.puts(fromS, toS) / (toS - fromS);
-            case OBJECT_GETS_PER_S -> gauges.gets(fromS, toS) / (toS - fromS);
+            case OBJECT_PUTS_PER_S -> new Worst(gauges.puts(fromS, toS) / (toS - fromS));
+            case OBJECT_GETS_PER_S -> new Worst(gauges.gets(fromS, toS) / (toS - fromS));
             case WRITES_PER_CORE_S -> {
                 Spread writes = acks.get();
-                yield (double) (writes.count() - writes.unfinished()) / sum(gauges.coreSeconds(fromS, toS));
+                yield new Ratio((double) (writes.count() - writes.unfinished()), sum(gauges.coreSeconds(fromS, toS)));
             }
-            case UNCOLLECTED_FRACTION -> uncollectedFraction;
+            case UNCOLLECTED_FRACTION -> new Worst(uncollectedFraction);
         };
+    }
+
+    private static Figure quantile(double fraction, Spread waits) {
+        return new Figure.Quantile(fraction, List.of(waits));
+    }
+
+    /** Every second of the load is listed, so that parts that timed an event differently still line up. */
+    private Figure worstSecondP99(List<Waits> waits, double fromS, double toS) {
+        return new Figure.Quantile(
+                0.99, Spread.bySecond(waits, fromS, toS, stage.scenario().durationS()));
     }
 
     private Spread acks(Scope scope) {
@@ -190,7 +206,7 @@ public record Measures(
             if (hits.stream().noneMatch(hit -> hit.overlaps(startS, startS + spanS))) {
                 switches.soleBackend(startS - AFTER_SEAL_S, startS + spanS + BEFORE_SEAL_S)
                         .ifPresent(backend -> moments.computeIfAbsent(backend, absent -> new ArrayList<>())
-                                .add(worst(IntStream.range(0, stage.shards())
+                                .add(worst(IntStream.of(stage.ownShards())
                                         .parallel()
                                         .mapToDouble(shard -> around(shard, startS + BEFORE_SEAL_S)))));
             }

@@ -1,41 +1,66 @@
 package dev.shardlog.bench.metrics;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /**
- * The waits of a period, in ms. A figure is NaN if nothing fell due, and infinite if it falls on something that never
- * finished.
+ * The waits of a period, as a histogram that is exact to three digits. Its figures are in ms. One is NaN if nothing fell
+ * due, and infinite if it falls on something that never finished.
  *
- * @param unfinished how many of the {@code count} never finished
+ * @param counts by the microseconds at the top of each bucket that is in use
  */
-public record Spread(long count, long unfinished, double p50, double p99, double max, double worstSecondP99) {
+public record Spread(NavigableMap<Long, Long> counts) {
     private static final long NEVER_MICROS = Duration.ofDays(1).toNanos() / 1000;
 
     public static Spread of(List<Waits> sources, double fromS, double toS) {
-        double endS = Math.min(toS, sources.stream().mapToInt(Waits::endS).max().orElse(0));
-        Histogram all = new Histogram(NEVER_MICROS, 3);
-        Histogram one = new Histogram(NEVER_MICROS, 3);
-        double worst = Double.NaN;
-        for (int second = (int) Math.max(0, fromS); second < endS; second++) {
-            one.reset();
-            for (Waits source : sources) {
-                source.forEach(
-                        Math.max(fromS, second),
-                        Math.min(endS, second + 1),
-                        ms -> one.recordValue(Math.min(NEVER_MICROS, (long) (ms * 1e3))));
-            }
-            worst = worse(worst, quantile(one, 0.99));
-            all.add(one);
-        }
-        return new Spread(
-                all.getTotalCount(),
-                all.getCountAtValue(NEVER_MICROS),
-                quantile(all, 0.5),
-                quantile(all, 0.99),
-                quantile(all, 1),
-                worst);
+        Histogram histogram = new Histogram(NEVER_MICROS, 3);
+        sources.forEach(source ->
+                source.forEach(fromS, toS, ms -> histogram.recordValue(Math.min(NEVER_MICROS, (long) (ms * 1e3)))));
+        NavigableMap<Long, Long> counts = new TreeMap<>();
+        histogram
+                .recordedValues()
+                .forEach(bucket -> counts.put(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo()));
+        return new Spread(Collections.unmodifiableNavigableMap(counts));
+    }
+
+    /** One for each second from 0 to {@code endS}, with the waits that are also within a period. */
+    public static List<Spread> bySecond(List<Waits> sources, double fromS, double toS, double endS) {
+        return IntStream.range(0, (int) Math.ceil(endS))
+                .parallel()
+                .mapToObj(second -> of(sources, Math.max(fromS, second), Math.min(toS, second + 1)))
+                .toList();
+    }
+
+    public Spread plus(Spread other) {
+        NavigableMap<Long, Long> sum = new TreeMap<>(counts);
+        other.counts.forEach((micros, count) -> sum.merge(micros, count, Long::sum));
+        return new Spread(sum);
+    }
+
+    public long count() {
+        return counts.values().stream().reduce(0L, Long::sum);
+    }
+
+    /** How many of the {@link #count} never finished. */
+    public long unfinished() {
+        return counts.tailMap(NEVER_MICROS).values().stream().reduce(0L, Long::sum);
+    }
+
+    public double p50() {
+        return quantile(0.5);
+    }
+
+    public double p99() {
+        return quantile(0.99);
+    }
+
+    public double max() {
+        return quantile(1);
     }
 
     /** The greater of two figures, either of which may be missing. */
@@ -48,11 +73,14 @@ public record Spread(long count, long unfinished, double p50, double p99, double
         return Math.max(1, (long) Math.ceil(fraction * (double) count - 1e-9));
     }
 
-    private static double quantile(Histogram histogram, double fraction) {
-        if (histogram.getTotalCount() == 0) {
-            return Double.NaN;
+    double quantile(double fraction) {
+        long rank = rank(fraction, count());
+        for (var bucket : counts.entrySet()) {
+            rank -= bucket.getValue();
+            if (rank <= 0) {
+                return bucket.getKey() >= NEVER_MICROS ? Double.POSITIVE_INFINITY : bucket.getKey() / 1e3;
+            }
         }
-        long micros = histogram.getValueAtPercentile(fraction * 100);
-        return micros >= NEVER_MICROS ? Double.POSITIVE_INFINITY : micros / 1e3;
+        return Double.NaN;
     }
 }

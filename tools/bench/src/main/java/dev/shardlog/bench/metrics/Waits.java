@@ -40,15 +40,6 @@ public final class Waits {
         counts[second] = count + times;
     }
 
-    /** The second after the last that has a wait. */
-    public synchronized int endS() {
-        int end = counts.length;
-        while (end > 0 && counts[end - 1] == 0) {
-            end--;
-        }
-        return end;
-    }
-
     /** Gives each wait, in ms, that fell due in a period. */
     public synchronized void forEach(double fromS, double toS, java.util.function.DoubleConsumer action) {
         for (int second = (int) Math.max(0, fromS); second < Math.min(toS, seconds.length); second++) {

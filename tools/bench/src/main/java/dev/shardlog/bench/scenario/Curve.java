@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 /** A rate over time: points of {@code [time, rate]} joined by straight lines, level before and after them. */
 public final class Curve {
     private final double[][] points;
+    private final double peak;
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public Curve(double[][] points) {
@@ -18,6 +19,7 @@ public final class Curve {
             Rules.that(i == 0 || points[i][0] >= points[i - 1][0], "the times of a rate must not fall");
         }
         this.points = points.clone();
+        this.peak = Arrays.stream(points).mapToDouble(point -> point[1]).max().orElseThrow();
     }
 
     public double at(double timeS) {
@@ -34,7 +36,7 @@ public final class Curve {
     }
 
     public double peak() {
-        return Arrays.stream(points).mapToDouble(point -> point[1]).max().orElseThrow();
+        return peak;
     }
 
     /** When the rate first reaches its peak. */
@@ -49,7 +51,7 @@ public final class Curve {
      * {@code endS}. It draws at the peak rate and thins, which is exact on slopes too.
      */
     public double next(double afterS, double endS, double scale, RandomGenerator random) {
-        double peak = peak();
+
         double timeS = afterS;
         do {
             timeS += random.nextExponential() / (peak * scale);

@@ -97,7 +97,8 @@ public final class Switches {
     public void watch() throws InterruptedException {
         while (true) {
             Calls.attempt(stage.api().chains()).ifPresent(this::see);
-            double pauseS = orders.stream().anyMatch(Order::running) ? BUSY_POLL_S : IDLE_POLL_S;
+            double pauseS =
+                    stage.part().leads() && orders.stream().anyMatch(Order::running) ? BUSY_POLL_S : IDLE_POLL_S;
             boolean _ = wake.tryAcquire((long) (pauseS * 1e3), TimeUnit.MILLISECONDS);
         }
     }
@@ -178,7 +179,8 @@ public final class Switches {
                         BUSY_POLL_S,
                         () -> orders.stream().noneMatch(Order::running)
                                 && view.shards().stream().allMatch(shard -> isOn(shard, wanted(shard.shard()))));
-        for (ShardList.ShardView shard : view.shards()) {
+        for (int number : stage.ownShards()) {
+            ShardList.ShardView shard = view.shards().get(number);
             String wanted = wanted(shard.shard());
             stage.verdict()
                     .check(
@@ -194,7 +196,7 @@ public final class Switches {
         return order == null ? first.shards().get(shard).desired() : order.to();
     }
 
-    /** Makes this the latest order for its shards, and returns the job that sends it. */
+    /** Makes this the latest order for its shards, and returns the job that sends it, unless another part does. */
     synchronized Crew.Job open(Event.Switch event) {
         List<Integer> shards = Objects.requireNonNullElse(event.shards(), new Shards("0-" + (stage.shards() - 1)))
                 .within(stage.shards());
@@ -212,7 +214,7 @@ public final class Switches {
             latest.put(shard, order);
         }
         orders.add(order);
-        return () -> send(order);
+        return stage.part().leads() ? () -> send(order) : () -> order.version = first.orderVersion();
     }
 
     private synchronized String shardsStillFor(Order order) {

@@ -49,16 +49,20 @@ public final class Auditor implements Follower.Audit {
         }
     }
 
-    /** Judges what is left, once the whole log has been read. */
-    public void close() throws InterruptedException {
-        IntStream.range(0, stage.shards())
-                .forEach(shard -> stage.history().of(shard).ledger().close());
+    /** What the replay says that the index holds. */
+    public record Counts(long documents, long inStock) {}
+
+    /** Judges what is left of this part's shards, once their logs have been read. */
+    public Counts close() throws InterruptedException {
+        int[] own = stage.ownShards();
+        IntStream.of(own).forEach(shard -> stage.history().of(shard).ledger().close());
         if (!indexed) {
-            return;
+            return new Counts(0, 0);
         }
         LongAdder documents = new LongAdder();
         LongAdder inStock = new LongAdder();
-        stage.crew().forEach(stage.shards(), SHARDS_AT_ONCE, shard -> () -> {
+        stage.crew().forEach(own.length, SHARDS_AT_ONCE, nth -> () -> {
+            int shard = own[nth];
             Replay replay = stage.history().of(shard).replay();
             Map<String, Long> expected = replay.close();
             documents.add(expected.size());
@@ -66,11 +70,17 @@ public final class Auditor implements Follower.Audit {
             judge(Promise.INDEX_EQUALS_REPLAY, () -> compareDocuments(expected));
             judge(Promise.REPLICAS_AGREE, () -> compareReplicas(shard));
         });
+        return new Counts(documents.sum(), inStock.sum());
+    }
+
+    /** Takes the counts of all shards. */
+    public void compareCounts(Counts expected) throws InterruptedException {
         judge(Promise.INDEX_EQUALS_REPLAY, () -> {
             Calls.insist(() -> stage.api().refresh(stage.index()));
             // With every expected document present, an equal count leaves no room for one that should be gone.
-            compareCount("documents", "", documents.sum());
-            compareCount("documents in stock", "{\"query\": {\"range\": {\"stock\": {\"gt\": 0}}}}", inStock.sum());
+            compareCount("documents", "", expected.documents());
+            compareCount(
+                    "documents in stock", "{\"query\": {\"range\": {\"stock\": {\"gt\": 0}}}}", expected.inStock());
         });
     }
 

@@ -10,13 +10,24 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Counts how often each promise was put to the test and how often it broke. Any thread may call. */
 public final class Verdict {
     private static final int EXAMPLES_KEPT = 5;
 
     /** What became of one promise. */
-    public record Outcome(Promise promise, long tested, long broken, List<String> examples) {}
+    public record Outcome(Promise promise, long tested, long broken, List<String> examples) {
+        public Outcome plus(Outcome other) {
+            return new Outcome(
+                    promise,
+                    tested + other.tested,
+                    broken + other.broken,
+                    Stream.concat(examples.stream(), other.examples.stream())
+                            .limit(EXAMPLES_KEPT)
+                            .toList());
+        }
+    }
 
     private record Tally(LongAdder tested, AtomicLong broken, List<String> examples) {}
 

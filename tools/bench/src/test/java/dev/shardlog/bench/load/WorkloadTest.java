@@ -50,7 +50,7 @@ class WorkloadTest {
     private List<Workload.Drawn> draw(double timeS) {
         RandomGenerator random = new SplittableRandom(1);
         Weighted mix = Workload.mix(scenario.producers().getFirst());
-        return Stream.generate(() -> workload.draw(mix, timeS, random))
+        return Stream.generate(() -> workload.draw(Workload.op(mix, random), workload.aim(timeS, random), random))
                 .limit(DRAWS)
                 .toList();
     }
