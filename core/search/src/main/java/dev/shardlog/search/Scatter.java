@@ -9,17 +9,24 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one replica of every partition, in one message for all the partitions that have the same replicas. */
 final class Scatter {
+    /** The partitions that have the same replicas. */
+    private record Group(List<String> replicas, List<Messages.Target> targets) {}
+
     private final Replicas replicas;
-    private final Map<List<String>, List<Partition>> partitionsByReplicas = new LinkedHashMap<>();
+    private List<Group> groups = List.of();
+    private long groupsVersion;
 
     Scatter(Loop loop, Network network, Metadata metadata) {
         this.replicas = new Replicas(loop, network, metadata);
@@ -28,7 +35,7 @@ final class Scatter {
     /** Completes once a replica of every partition reflects the last refresh. */
     CompletableFuture<List<Messages.Parts>> touch(ClusterState state) {
         return ask(
-                state,
+                groups(state),
                 "",
                 (targets, again) -> new Messages.SearchPartitions(targets, Search.counting(List.of()), null, again));
     }
@@ -39,49 +46,90 @@ final class Scatter {
      * @param preference searches with the same one go to the same replicas while those answer; empty for any
      */
     CompletableFuture<List<Messages.Part>> search(ClusterState state, Search search, String preference) {
-        CompletableFuture<@Nullable Statistics> statistics = search.needsStatistics()
-                        && groups(state).size() > 1
-                ? ask(state, preference, (targets, again) -> new Messages.SurveyPartitions(targets, search, again))
+        List<Group> all = groups(state);
+        CompletableFuture<@Nullable Statistics> statistics = search.needsStatistics() && all.size() > 1
+                ? ask(all, preference, (targets, again) -> new Messages.SurveyPartitions(targets, search, again))
                         .thenApply(Statistics::sum)
                 : completedFuture(null);
-        return statistics
-                .thenCompose(known -> ask(
-                        state,
-                        preference,
-                        (targets, again) -> new Messages.SearchPartitions(targets, search, known, again)))
-                .thenApply(answers -> answers.stream()
-                        .flatMap(answer -> answer.parts().stream())
-                        .toList());
+        return statistics.thenCompose(known -> {
+            Search brief = search.withTop(Ranking.share(search.top(), all.size()));
+
+            Function<Search, BiFunction<List<Messages.Target>, Boolean, Request<Messages.Parts>>> question =
+                    asked -> (targets, again) -> new Messages.SearchPartitions(targets, asked, known, again);
+            return ask(all, preference, question.apply(brief))
+                    .thenCompose(first -> complete(
+                            search,
+                            brief.top(),
+                            first,
+                            new BitSet(),
+                            nth -> ask(List.of(all.get(nth)), preference, question.apply(search))
+                                    .thenApply(List::getFirst)));
+        });
+    }
+
+    /**
+     * Each group was asked only for its likely share of the hits, so that a search moves little more than it returns. Any
+     * whose last hit made the cut may have more, and is asked again for all.
+     */
+    private static CompletableFuture<List<Messages.Part>> complete(
+            Search search,
+            int share,
+            List<Messages.Parts> answers,
+            BitSet askedInFull,
+            IntFunction<CompletableFuture<Messages.Parts>> askInFull) {
+        List<Messages.Part> parts =
+                answers.stream().flatMap(answer -> answer.parts().stream()).toList();
+        if (share == search.top()) {
+            return completedFuture(parts);
+        }
+        List<Ranking.Ranked> lastHits = Ranking.best(search, parts).stream()
+                .filter(ranked -> ranked.place() == share - 1)
+                .toList();
+        int askedBefore = askedInFull.cardinality();
+        List<CompletableFuture<Messages.Parts>> next = new ArrayList<>();
+        for (Messages.Parts answer : answers) {
+            int nth = next.size();
+            boolean hasMore = !askedInFull.get(nth)
+                    && lastHits.stream().anyMatch(last -> answer.parts().contains(last.part()));
+            askedInFull.set(nth, hasMore || askedInFull.get(nth));
+            next.add(hasMore ? askInFull.apply(nth) : completedFuture(answer));
+        }
+        // Documents may have changed meanwhile and let another group's last hit in, so the new answers are judged too.
+        return askedInFull.cardinality() == askedBefore
+                ? completedFuture(parts)
+                : Futures.all(next).thenCompose(fuller -> complete(search, share, fuller, askedInFull, askInFull));
     }
 
     private <R> CompletableFuture<List<R>> ask(
-            ClusterState state, String preference, BiFunction<List<Messages.Target>, Boolean, Request<R>> question) {
-        long[] floors = Refreshes.floors(state);
+            List<Group> asked, String preference, BiFunction<List<Messages.Target>, Boolean, Request<R>> question) {
         List<CompletableFuture<R>> answers = new ArrayList<>();
-        groups(state).forEach((names, partitions) -> {
-            List<Messages.Target> targets = partitions.stream()
-                    .map(partition -> new Messages.Target(
-                            partition.id(),
-                            partition.shards().stream()
-                                    .mapToLong(shard -> floors[shard])
-                                    .toArray()))
-                    .toList();
-            Replicas.Question<R> asking = again -> question.apply(targets, again);
+        for (Group group : asked) {
+            Replicas.Question<R> asking = again -> question.apply(group.targets(), again);
             answers.add(
                     preference.isEmpty()
-                            ? replicas.any(names, asking)
-                            : replicas.any(names, preference.hashCode(), asking));
-        });
+                            ? replicas.any(group.replicas(), asking)
+                            : replicas.any(group.replicas(), preference.hashCode(), asking));
+        }
         return Futures.all(answers);
     }
 
-    private Map<List<String>, List<Partition>> groups(ClusterState state) {
-        if (partitionsByReplicas.isEmpty()) {
-            Partition.all(state)
-                    .forEach(partition -> partitionsByReplicas
-                            .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
-                            .add(partition));
+    private List<Group> groups(ClusterState state) {
+        if (state.version() != groupsVersion) {
+            long[] floors = Refreshes.floors(state);
+            Map<List<String>, List<Messages.Target>> byReplicas = new LinkedHashMap<>();
+            for (Partition partition : Partition.all(state)) {
+                long[] own = partition.shards().stream()
+                        .mapToLong(shard -> floors[shard])
+                        .toArray();
+                byReplicas
+                        .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
+                        .add(new Messages.Target(partition.id(), own));
+            }
+            groups = byReplicas.entrySet().stream()
+                    .map(set -> new Group(set.getKey(), set.getValue()))
+                    .toList();
+            groupsVersion = state.version();
         }
-        return partitionsByReplicas;
+        return groups;
     }
 }

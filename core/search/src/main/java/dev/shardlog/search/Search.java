@@ -53,6 +53,10 @@ public record Search(
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false)));
     }
 
+    Search withTop(int hits) {
+        return new Search(scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough);
+    }
+
     Search thoroughly() {
         return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true);
     }

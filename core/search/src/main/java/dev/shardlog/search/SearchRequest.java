@@ -3,7 +3,6 @@ package dev.shardlog.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -22,8 +21,6 @@ record SearchRequest(
 
     private static final int MAX_WINDOW = 10_000;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;
-
-    private record Named(String index, Messages.Hit hit) {}
 
     static SearchRequest parse(List<Mapping> mappings, JsonNode json) {
         Json.allow(
@@ -114,11 +111,7 @@ record SearchRequest(
                     .put("value", Math.min(total(parts), search.countUpTo()))
                     .put("relation", exact ? "eq" : "gte");
         }
-        List<Named> best = parts.stream()
-                .flatMap(part -> part.best().stream().map(hit -> new Named(names.get(part.scope()), hit)))
-                .sorted(Comparator.comparing(Named::hit, this::compare))
-                .limit(search.top())
-                .toList();
+        List<Ranking.Ranked> best = Ranking.best(search, parts);
         boolean bestFirst = search.sort().isEmpty() || search.sort().getFirst().isBestFirst();
         hits.put(
                 "max_score",
@@ -126,18 +119,11 @@ record SearchRequest(
                         ? Float.valueOf(best.getFirst().hit().score())
                         : null);
         ArrayNode page = hits.putArray("hits");
-        best.stream().skip(from).forEach(named -> write(page.addObject().put("_index", named.index()), named.hit()));
+        best.stream()
+                .skip(from)
+                .forEach(ranked -> write(
+                        page.addObject().put("_index", names.get(ranked.part().scope())), ranked.hit()));
         return hits;
-    }
-
-    private int compare(Messages.Hit one, Messages.Hit other) {
-        int order = search.sort().isEmpty() ? Float.compare(other.score(), one.score()) : 0;
-        for (int level = 0; order == 0 && level < search.sort().size(); level++) {
-            order = search.sort()
-                    .get(level)
-                    .compare(one.sort().get(level), other.sort().get(level));
-        }
-        return order;
     }
 
     private void write(ObjectNode json, Messages.Hit hit) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -49,6 +50,31 @@ class SearchingTest {
             selective += expected.isEmpty() || expected.size() == rig.model.documents.size() ? 0 : 1;
         }
         assertThat(selective).isGreaterThan(150);
+    }
+
+    @Test
+    void anIndexerThatHoldsMoreThanItsShareOfTheBestHitsIsAskedForAll() {
+        Rig rig = new Rig(1, 8, 16).startAll();
+        rig.create("shop", "{\"rank\":{\"type\":\"long\"}}");
+        List<String> best = new ArrayList<>();
+        for (int i = 0; i < 400; i++) {
+            boolean lucky = Write.shardOf("shop", "p" + i, 8) == 3;
+            rig.append(Write.upsert("shop", "p" + i, "{\"rank\":" + (lucky ? i : 1000 + i) + "}"));
+            if (lucky) {
+                best.add("p" + i);
+            }
+        }
+        rig.refresh("shop");
+        assertThat(rig.search("shop", "{\"size\":20,\"sort\":[\"rank\"]}").findValuesAsString("_id"))
+                .isEqualTo(best.subList(0, 20));
+
+        List<String> tied = new ArrayList<>();
+        for (int from = 0; from < 60; from += 6) {
+            tied.addAll(rig.search("shop", "{\"size\":6,\"from\":" + from + "}").findValuesAsString("_id"));
+        }
+        assertThat(tied).doesNotHaveDuplicates().hasSize(60);
+        assertThat(tied.subList(0, 8).stream().map(id -> Write.shardOf("shop", id, 8)))
+                .doesNotHaveDuplicates();
     }
 
     private static Case randomQuery(RandomGenerator random, int depth) {
