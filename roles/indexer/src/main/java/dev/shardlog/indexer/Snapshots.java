@@ -32,6 +32,7 @@ final class Snapshots {
     private static final long MOST_STRETCHED_MILLIS = 18_000;
 
     private static final long EASY_BYTES_PER_MILLI = 4_000;
+    private static final double LEAST_SHARE_OF_PERIOD = 0.8;
     private static final int STAND_BY_PERIODS = 4;
     /** Gives a download of the snapshot before some time to finish. One that is too slow starts on the new one. */
     private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
@@ -47,6 +48,10 @@ final class Snapshots {
     private long waitingSinceNs;
     private long committedNs;
     private long lastUploadBytes;
+
+    /** How much of its period the usual uploader waits. Partitions that all uploaded at once would starve the log. */
+    private double shareOfPeriod;
+
     private boolean uploading;
     private boolean committing;
     private boolean failing;
@@ -81,6 +86,7 @@ final class Snapshots {
     private void noteNewSnapshot(ClusterState state) {
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
+        shareOfPeriod = loop.random().nextDouble(current == null ? 0 : LEAST_SHARE_OF_PERIOD, 1);
         waitingSinceNs = loop.nowNs();
         if (current != null && current.uploader().equals(around.name())) {
             Snapshot kept = current;
@@ -111,8 +117,8 @@ final class Snapshots {
         String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
         Member member = state.members().get(usual);
         if (usual.equals(around.name()) || member == null || !member.up() || !replicas.contains(usual)) {
-            return Duration.ofMillis(
-                    Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI)));
+            return Duration.ofMillis((long) (shareOfPeriod
+                    * Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI))));
         }
         return Duration.ofMillis(STAND_BY_PERIODS * Math.max(periodMillis, MOST_STRETCHED_MILLIS));
     }
