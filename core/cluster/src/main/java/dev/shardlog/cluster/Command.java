@@ -2,7 +2,9 @@ package dev.shardlog.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Link;
@@ -10,6 +12,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,7 +33,16 @@ public sealed interface Command {
     void applyTo(Draft draft);
 
     /** The first command of a cluster. Indexers hold back cleanup from the start, before they first run. */
-    record Create(Settings settings, List<BackendSpec> backends, String backend) implements Command {
+    record Create(
+            Settings settings,
+            List<BackendSpec> backends,
+            String backend,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) NavigableMap<String, String> indexerZones)
+            implements Command {
+        public Create(Settings settings, List<BackendSpec> backends, String backend) {
+            this(settings, backends, backend, Collections.emptyNavigableMap());
+        }
+
         @Override
         public void applyTo(Draft draft) {
             draft.settings = settings;
@@ -38,7 +50,7 @@ public sealed interface Command {
             for (int number = 0; number < settings.shards(); number++) {
                 draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, number, List.of()));
             }
-            Replicas.deal(draft);
+            Replicas.deal(draft, indexerZones);
         }
     }
 

@@ -1,6 +1,10 @@
 package dev.shardlog.cluster;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +21,8 @@ final class Replicas {
     private Replicas() {}
 
     /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */
-    static void deal(Draft draft) {
-        List<String> indexers = draft.settings.expected(Role.INDEXER);
+    static void deal(Draft draft, Map<String, String> zones) {
+        List<String> indexers = acrossZones(draft.settings.expected(Role.INDEXER), zones);
         int copies = Math.min(draft.settings.replicas(), indexers.size());
         Map<List<String>, List<Integer>> bySet = new LinkedHashMap<>();
         for (int shard = 0; shard < draft.shards().size(); shard++) {
@@ -35,6 +39,27 @@ final class Replicas {
                 place(draft, shards.subList(part * shards.size() / count, (part + 1) * shards.size() / count), set);
             }
         });
+    }
+
+    /** Neighbours in this order share shards, so zones take turns in it, the one with the most left going first. */
+    private static List<String> acrossZones(List<String> indexers, Map<String, String> zones) {
+        Map<String, Deque<String>> left = new TreeMap<>();
+        indexers.forEach(name -> left.computeIfAbsent(zones.getOrDefault(name, ""), zone -> new ArrayDeque<>())
+                .add(name));
+        List<String> order = new ArrayList<>();
+        String last = "";
+        while (!left.isEmpty()) {
+            String before = last;
+            var next = Collections.max(
+                    left.entrySet(),
+                    Comparator.comparing((Map.Entry<String, Deque<String>> zone) ->
+                                    !zone.getKey().equals(before))
+                            .thenComparingInt(zone -> zone.getValue().size()));
+            last = next.getKey();
+            order.add(next.getValue().removeFirst());
+            left.values().removeIf(Deque::isEmpty);
+        }
+        return order;
     }
 
     /** Makes these the replicas of one partition's shards. A newcomer holds back cleanup from the head. */

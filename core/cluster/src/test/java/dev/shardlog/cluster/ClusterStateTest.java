@@ -45,6 +45,22 @@ final class ClusterStateTest {
         }
     }
 
+    @Test
+    void aShardsReplicasAreInDifferentZonesHoweverTheIndexersAreNumbered() {
+        TreeMap<String, Role> indexers = new TreeMap<>();
+        TreeMap<String, String> zones = new TreeMap<>();
+        for (int number = 0; number < 120; number++) {
+            indexers.put("indexer-" + number, Role.INDEXER);
+            zones.put("indexer-" + number, "zone-" + number / 42);
+        }
+        state = ClusterState.UNCREATED;
+        apply(new Command.Create(new Settings("test", 256, 2, 0, indexers), CREATE.backends(), "brokers", zones));
+        assertThat(state.shards())
+                .allSatisfy(shard -> assertThat(
+                                shard.replicas().stream().map(zones::get).distinct())
+                        .hasSize(2));
+    }
+
     private void assertRefused(Command command, Failure.Kind kind) {
         assertThatThrownBy(() -> apply(command))
                 .isInstanceOfSatisfying(

@@ -111,11 +111,15 @@ public final class Blueprint {
     /** Writes a folder for each node. It never touches one that exists. */
     public void create(Path dir) throws IOException {
         NavigableMap<String, Role> expected = new TreeMap<>();
+        NavigableMap<String, String> indexerZones = new TreeMap<>();
         for (NodeConfig node : nodes) {
             if (Files.exists(dir.resolve(node.name()))) {
                 throw Failure.conflict(dir.resolve(node.name()) + " exists already; a new cluster needs new folders");
             }
             expected.put(node.name(), node.role());
+            if (node.role() == Role.INDEXER) {
+                indexerZones.put(node.name(), node.zone());
+            }
         }
         Command.Create first = new Command.Create(
                 new Settings(
@@ -125,7 +129,8 @@ public final class Blueprint {
                         options.retentionPeriod().toMillis(),
                         expected),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
-                options.backend());
+                options.backend(),
+                indexerZones);
         Authority authority = options.tls() ? Authority.create(dir) : null;
         for (NodeConfig node : nodes) {
             Path home = dir.resolve(node.name());
