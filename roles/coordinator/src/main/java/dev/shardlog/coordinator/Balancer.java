@@ -9,19 +9,50 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
-/** Moves shards from the writers with the most to those with the fewest. */
+/** Keeps hot shards on different writers, and evens out the writers' weights, which {@link Heat} gives. */
 final class Balancer {
     /** A writer that went silent gets shards again only after this long without doing so, or they would bounce. */
     private static final Duration PROBATION = Duration.ofSeconds(3);
+
+    /** One writer's shards, as the plan so far leaves them. */
+    private static final class Hand {
+        final String writer;
+        final int[] weights;
+        final Deque<Shard> movableHot = new ArrayDeque<>();
+        final Deque<Shard> movableCool = new ArrayDeque<>();
+        long hot;
+        long weight;
+
+        Hand(String writer, int[] weights) {
+            this.writer = writer;
+            this.weights = weights;
+        }
+
+        void take(Shard shard, boolean movable) {
+            count(shard, 1);
+            if (movable) {
+                (weights[shard.number()] > 1 ? movableHot : movableCool).addLast(shard);
+            }
+        }
+
+        void count(Shard shard, long sign) {
+            hot += weights[shard.number()] > 1 ? sign : 0;
+            weight += sign * weights[shard.number()];
+        }
+    }
 
     private final Loop loop;
     private final Map<String, Long> lastSeenDownNs = new HashMap<>();
@@ -50,33 +81,48 @@ final class Balancer {
      * present writer may be the only one that can get it out of a dead backend.
      */
     private static List<Command.Assign.Move> moves(ClusterState state, Predicate<String> trusted) {
-        Map<String, ArrayDeque<Shard>> owned = new TreeMap<>();
+        int[] weights = Heat.weights(state);
+        Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
                 .filter(writer -> writer.up() && !state.isLeaving(writer.name()) && trusted.test(writer.name()))
-                .forEach(writer -> owned.put(writer.name(), new ArrayDeque<>()));
+                .forEach(writer -> hands.put(writer.name(), new Hand(writer.name(), weights)));
         for (Shard shard : state.shards()) {
-            ArrayDeque<Shard> ofOwner = owned.get(shard.owner());
-            if (ofOwner != null && isMovable(shard)) {
-                ofOwner.addLast(shard);
-            } else if (ofOwner != null) {
-                ofOwner.addFirst(shard);
+            Hand owner = hands.get(shard.owner());
+            if (owner != null) {
+                owner.take(shard, isMovable(shard));
             }
         }
         List<Command.Assign.Move> moves = new ArrayList<>();
-        Comparator<Map.Entry<String, ArrayDeque<Shard>>> byCount =
-                Comparator.comparingInt(writer -> writer.getValue().size());
-        while (owned.size() > 1) {
-            var most = Collections.max(owned.entrySet(), byCount);
-            var fewest = Collections.min(owned.entrySet(), byCount);
-            if (most.getValue().size() - fewest.getValue().size() <= 1
-                    || !isMovable(most.getValue().getLast())) {
-                break;
-            }
-            Shard moved = most.getValue().removeLast();
-            fewest.getValue().addFirst(moved);
-            moves.add(new Command.Assign.Move(moved.number(), moved.chain().epoch(), fewest.getKey()));
-        }
+        // Hot shards move only to part from each other. The rest then make room around them.
+        level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, moves);
+        level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, moves);
         return moves;
+    }
+
+    /** Each move adds 1 to the measure of the writer with the least, so it ends, and no move is ever undone. */
+    private static void level(
+            Collection<Hand> hands,
+            Function<Hand, Deque<Shard>> movable,
+            ToLongFunction<Hand> measure,
+            List<Command.Assign.Move> moves) {
+        Comparator<Hand> order = Comparator.comparingLong(measure).thenComparingLong(hand -> hand.weight);
+        while (true) {
+            Hand most = hands.stream()
+                    .filter(hand -> !movable.apply(hand).isEmpty())
+                    .max(order)
+                    .orElse(null);
+            if (most == null) {
+                return;
+            }
+            Hand least = Collections.min(hands, order);
+            if (measure.applyAsLong(most) - measure.applyAsLong(least) <= 1) {
+                return;
+            }
+            Shard moved = movable.apply(most).removeLast();
+            most.count(moved, -1);
+            least.take(moved, false);
+            moves.add(new Command.Assign.Move(moved.number(), moved.chain().epoch(), least.writer));
+        }
     }
 
     private static boolean isMovable(Shard shard) {

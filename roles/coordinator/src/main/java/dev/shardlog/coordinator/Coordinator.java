@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Clears shards to switch, paces plans, evens out their owners, and trims what nobody needs. */
 public final class Coordinator {
@@ -54,7 +55,13 @@ public final class Coordinator {
     private final Metadata metadata;
     private Map<String, Condition> conditions = Map.of();
 
-    public Coordinator(Loop loop, Metadata metadata, Presence presence, Function<String, Backend> backends) {
+    /** @param tails {@code LogReader::tails} */
+    public Coordinator(
+            Loop loop,
+            Metadata metadata,
+            Presence presence,
+            Function<String, Backend> backends,
+            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
         this.metadata = metadata;
         Balancer balancer = new Balancer(loop);
@@ -68,6 +75,15 @@ public final class Coordinator {
         metadata.onChange(switching::run);
         pace(new Pacer(loop));
         loop.every(TRIM_EVERY, trimming::run);
+        Heat heat = new Heat();
+        Duty weighing = new Duty(heat::plan);
+        loop.every(Heat.PERIOD, () -> {
+            int shards = metadata.state().shards().size();
+            loop.detach(tails.apply(IntStream.range(0, shards).boxed().toList()).thenAccept(found -> {
+                heat.measure(found, shards, loop.nowNs());
+                weighing.run();
+            }));
+        });
         loop.every(TICK, () -> {
             switching.run();
             balancing.run();

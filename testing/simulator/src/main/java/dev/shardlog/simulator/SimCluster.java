@@ -26,6 +26,7 @@ import dev.shardlog.metadata.MetadataTuning;
 import dev.shardlog.objectlog.ObjectBackend;
 import dev.shardlog.objectlog.ObjectLog;
 import dev.shardlog.objectlog.ObjectTuning;
+import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Network;
@@ -157,7 +158,13 @@ public final class SimCluster {
                 MetadataMember member = new MetadataMember(node, network, disk, node.address(), members, METADATA);
                 node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
             }
-            case COORDINATOR -> new Coordinator(node, metadata, presence, process.backends());
+            case COORDINATOR ->
+                new Coordinator(
+                        node,
+                        metadata,
+                        presence,
+                        process.backends(),
+                        new LogReader(node, network, metadata, process.backends(), Duration.ZERO)::tails);
             case WRITER -> new Writer(node, network, metadata, presence, process.backends(), WRITER);
             case BROKER -> new Broker(node, network, disk, registry, presence, BrokerTuning.SMALL);
             case OBJECT_LOG ->

@@ -9,7 +9,9 @@ import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.objectstore.ObjectStore;
+import dev.shardlog.reader.LogReader;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 
 /** Which class builds each role. */
@@ -39,6 +41,10 @@ public final class Roles {
     }
 
     private static void startCoordinator(Node node, Host host) {
-        host.build(() -> new Coordinator(host.loop(), host.metadata(), host.presence(), new Backends(host)));
+        host.build(() -> {
+            Backends backends = new Backends(host);
+            LogReader log = new LogReader(host.loop(), host.network(), host.metadata(), backends, Duration.ZERO);
+            return new Coordinator(host.loop(), host.metadata(), host.presence(), backends, log::tails);
+        });
     }
 }
