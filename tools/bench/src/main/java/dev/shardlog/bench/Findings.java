@@ -1,9 +1,9 @@
 package dev.shardlog.bench;
 
-import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.metrics.Figure;
 import dev.shardlog.bench.metrics.Spread;
 import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.runtime.Failure;
@@ -77,9 +77,11 @@ public record Findings(
         return parts.stream().reduce(Findings::plus).orElseThrow().report();
     }
 
-    public Report report() { return report(List.of(), List.of()); }
+    public Report report() {
+        return report(List.of(), List.of());
+    }
 
-Report report(List<Switches.Order> orders, List<Hit> hits) {
+    Report report(List<Switches.Order> orders, List<Hit> hits) {
         Map<String, Double> figures = new LinkedHashMap<>();
         metrics.forEach((name, figure) -> figures.put(name, figure.value()));
         return new Report(
@@ -90,7 +92,9 @@ Report report(List<Switches.Order> orders, List<Hit> hits) {
                                 new Report.Judged(checks.get(i), values.get(i).value()))
                         .toList(),
                 figures,
-                seconds, orders, hits);
+                seconds,
+                orders,
+                hits);
     }
 
     private Findings plus(Findings other) {

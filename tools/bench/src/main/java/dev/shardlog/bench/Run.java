@@ -1,6 +1,5 @@
 package dev.shardlog.bench;
 
-import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Generator;
@@ -18,6 +17,7 @@ import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Metric;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Faults;
+import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.timeline.Timeline;
 import dev.shardlog.bench.verdict.Auditor;

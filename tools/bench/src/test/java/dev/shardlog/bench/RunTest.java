@@ -1,6 +1,7 @@
 package dev.shardlog.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bench.load.MadeUpCatalog;
 import dev.shardlog.bench.scenario.Scenario;
@@ -10,6 +11,7 @@ import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.ApiJson;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,5 +54,47 @@ class RunTest {
         assertThat(report.metric("faults")).isEqualTo(5);
         assertThat(ApiJson.MAPPER.readTree(report.json()).path("metrics").has("join_worst_shard_p99_ms"))
                 .isTrue();
+    }
+
+    @Test
+    void partsShareARunAndMergeIntoOneReport(@TempDir Path dir) throws Exception {
+        Scenario scenario = ScenarioFile.read(
+                Path.of("../../scenarios/smoke.json"),
+                List.of(
+                        "cluster={\"shards\": 4, \"metadata\": 1, \"writers\": 1, \"object_stores\": 1, \"indexers\": 1}",
+                        "duration_s=2",
+                        "rate=200",
+                        "keys.count=200",
+                        "queries.rate=[[0, 10]]",
+                        "checks=[]",
+                        "consumers=[]",
+                        "timeline=[{\"id\": \"there\", \"at_s\": 1, \"action\": \"switch\", \"to\": \"objects\"}]"));
+        List<Findings> parts = new CopyOnWriteArrayList<>();
+        try (Site site = Site.start(scenario, dir, null, false);
+                Crew crew = new Crew()) {
+            crew.forEach(2, 2, nth -> () -> {
+                Path file = dir.resolve(nth + ".part");
+                Run.executePart(scenario, new Part("test", nth + 1, 2), new MadeUpCatalog(1), site, line -> {})
+                        .write(file);
+                parts.add(Findings.read(file));
+            });
+        }
+        Report report = Findings.merge(parts);
+        assertThat(report.promises())
+                .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
+                .allSatisfy(outcome -> assertThat(outcome.examples()).isEmpty());
+        assertThat(report.promises())
+                .filteredOn(outcome -> outcome.promise() == Promise.REPLICAS_AGREE)
+                .extracting(Verdict.Outcome::tested)
+                .containsExactly(4L);
+        assertThat(parts)
+                .allSatisfy(part ->
+                        assertThat(part.report().metric("writes")).isStrictlyBetween(0.0, report.metric("writes")));
+        assertThat(report.metric("ack_max_ms"))
+                .isEqualTo(parts.stream()
+                        .mapToDouble(part -> part.report().metric("ack_max_ms"))
+                        .max()
+                        .orElseThrow());
+        assertThatThrownBy(() -> Findings.merge(parts.subList(0, 1))).hasMessageContaining("not all the parts");
     }
 }

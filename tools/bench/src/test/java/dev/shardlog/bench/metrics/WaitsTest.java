@@ -20,7 +20,8 @@ class WaitsTest {
         assertThat(all.count()).isEqualTo(1000);
         assertThat(all.p99()).isCloseTo(2, withinPercentage(0.2));
         assertThat(all.max()).isCloseTo(5000, withinPercentage(0.2));
-        assertThat(all.worstSecondP99()).isCloseTo(5000, withinPercentage(0.2));
+        assertThat(new Figure.Quantile(0.99, Spread.bySecond(List.of(waits), 0, 3, 3)).value())
+                .isCloseTo(5000, withinPercentage(0.2));
         assertThat(waits.p99(1, 1.5)).isCloseTo(300, withinPercentage(0.01));
         assertThat(waits.p99(2, 3)).isNaN();
     }
