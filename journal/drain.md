@@ -34,7 +34,15 @@ price of a fourth holder in a placement.
 Partitions were first derived from the replica lists, so moving a replica would have regrouped the shards and orphaned the snapshots.
 They are now stored with each shard.
 
-## Left out
+## Metadata members
 
-The metadata members stay as created. The gate's argument counts answers from a fixed list, and a member with an old disk would not
-know the current list. Replacing a member at the same address covers a dead machine; going from three to five does not work.
+| Option | Against it |
+|---|---|
+| Raft's own membership changes | The gate counts answers from a known list, and a member with an old disk would not know the current one |
+| Roll a new list out, one member at a time | It passes through four members, and with an even number MicroRaft commits on half of them, which a majority of the old three need not meet |
+| Restart all members together on the new list | The metadata store is away for a few seconds |
+
+We chose the last, because it needs almost no new code: the gate already refuses answers with another list, takes the best log from
+everyone, and waits if most disks are empty. Writes do not need the metadata store. Two things were added: a member ignores Raft
+messages from outside its list, since a dropped leader could otherwise still commit with its help, and clients learn addresses from the
+state.

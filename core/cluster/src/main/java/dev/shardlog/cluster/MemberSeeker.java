@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Finds the metadata member that will serve a request, starting with the one that last did.
@@ -23,32 +24,33 @@ final class MemberSeeker {
 
     private final Loop loop;
     private final Network network;
-    private final List<Address> members;
+    private final Supplier<List<Address>> known;
     private final Duration patience;
-    private int favourite;
+    private Address favourite;
 
     /** Silence for {@code patience} moves a request on. */
-    MemberSeeker(Loop loop, Network network, List<Address> members, Duration patience) {
+    MemberSeeker(Loop loop, Network network, Supplier<List<Address>> known, Duration patience) {
         this.loop = loop;
         this.network = network;
-        this.members = members;
+        this.known = known;
         this.patience = patience;
-        this.favourite = loop.random().nextInt(members.size());
+        this.favourite = known.get().get(loop.random().nextInt(known.get().size()));
     }
 
     /** The member that served last. */
     Address favourite() {
-        return members.get(favourite);
+        return favourite;
     }
 
     <R> CompletableFuture<R> call(Request<R> request) {
         Search<R> search = new Search<>(request);
-        search.ask(favourite);
+        search.ask(Math.max(0, search.members.indexOf(favourite)));
         return search.result;
     }
 
     private final class Search<R> {
         final CompletableFuture<R> result = new CompletableFuture<>();
+        final List<Address> members = known.get();
         private final Request<R> request;
         private final long startNs = loop.nowNs();
         private final int[] unanswered = new int[members.size()];
@@ -84,7 +86,7 @@ final class MemberSeeker {
         private void served(int member, R answer) {
             if (!result.isDone()) {
                 next.cancel();
-                favourite = member;
+                favourite = members.get(member);
                 result.complete(answer);
             }
         }

@@ -24,8 +24,10 @@ import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ public final class MetadataClient implements Metadata {
 
     private final Loop loop;
     private final Network network;
-    private final List<Address> members;
+    private final List<Address> configured;
     private final MemberSeeker leader;
     private final MemberSeeker feed;
     private final Trigger syncRound;
@@ -53,6 +55,7 @@ public final class MetadataClient implements Metadata {
     private volatile ClusterState state = ClusterState.UNCREATED;
     private volatile boolean reachable;
     private long answeredNs;
+    private List<Address> members;
     private int commits;
     private int syncRounds;
     private @Nullable CompletableFuture<ClusterState> nextSync;
@@ -65,9 +68,10 @@ public final class MetadataClient implements Metadata {
         }
         this.loop = loop;
         this.network = network;
-        this.members = List.copyOf(members);
-        this.leader = new MemberSeeker(loop, network, this.members, PATIENCE);
-        this.feed = new MemberSeeker(loop, network, this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
+        this.configured = List.copyOf(members);
+        this.members = configured;
+        this.leader = new MemberSeeker(loop, network, () -> this.members, PATIENCE);
+        this.feed = new MemberSeeker(loop, network, () -> this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
         this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
         loop.execute(this::follow);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
@@ -155,14 +159,15 @@ public final class MetadataClient implements Metadata {
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
-        List<CompletableFuture<T>> answers = members.stream()
+        List<Address> asked = members;
+        List<CompletableFuture<T>> answers = asked.stream()
                 .map(member -> network.call(member, request, DIRECT_TIMEOUT)
                         .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
                 .toList();
         return Futures.all(answers).thenApply(all -> {
             Map<Address, T> byMember = new LinkedHashMap<>();
             for (int member = 0; member < all.size(); member++) {
-                byMember.put(members.get(member), all.get(member));
+                byMember.put(asked.get(member), all.get(member));
             }
             return byMember;
         });
@@ -245,9 +250,23 @@ public final class MetadataClient implements Metadata {
         return fetched;
     }
 
+    /** The configuration only has to name one member that is still there. The others are learned from the state. */
+    private List<Address> addressesIn(ClusterState known) {
+        Set<Address> addresses = new LinkedHashSet<>(configured);
+        known.members().values().stream()
+                .filter(member -> known.hasLeft(member.name()))
+                .map(Member::address)
+                .forEach(addresses::remove);
+        known.members(Role.METADATA).forEach(member -> addresses.add(member.address()));
+        return addresses.isEmpty() ? configured : List.copyOf(addresses);
+    }
+
     private void advance(ClusterState next) {
         if (next.version() <= state.version()) {
             return;
+        }
+        if (!next.members().equals(state.members())) {
+            members = addressesIn(next);
         }
         state = next;
         try {

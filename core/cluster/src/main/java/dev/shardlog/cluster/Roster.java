@@ -51,7 +51,12 @@ final class Roster {
         draft.settings = draft.settings.expecting(expected -> expected.remove(name));
         List<String> others = draft.settings.expected(role);
         switch (role) {
-            case METADATA, OBJECT_STORE ->
+            case METADATA -> {
+                if (member != null && member.up()) {
+                    throw Failure.conflict(name + " is running; stop it, and take it off the members' lists, first");
+                }
+            }
+            case OBJECT_STORE ->
                 throw Failure.invalid("the number of nodes with the role " + role.label()
                         + " is fixed; replace one by starting it with an empty disk");
             case BROKER, OBJECT_LOG -> {

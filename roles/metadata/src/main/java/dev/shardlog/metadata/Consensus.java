@@ -45,7 +45,7 @@ final class Consensus {
             MetadataTuning tuning) {
         RaftCodec codec = new RaftCodec(members);
         RaftScheduler scheduler = new RaftScheduler(loop, store::lastFlushNs);
-        RaftTransport transport = new RaftTransport(loop, network, self, codec);
+        RaftTransport transport = new RaftTransport(loop, network, self, members, codec);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
                 .setRestoredState(codec.restore(self, store.image()))

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.metadata.PeerMessage.OfferSnapshot;
 import dev.shardlog.metadata.PeerMessage.Reply;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -35,13 +36,15 @@ final class RaftTransport implements Transport {
     private final Loop loop;
     private final Network network;
     private final Address self;
+    private final List<Address> members;
     private final RaftCodec codec;
     private final Set<Address> receivingSnapshot = new HashSet<>();
     private final List<PeerMessage> replies = new ArrayList<>();
     private Consumer<RaftMessage> node = message -> {};
     private long quietUntilNs;
 
-    RaftTransport(Loop loop, Network network, Address self, RaftCodec codec) {
+    RaftTransport(Loop loop, Network network, Address self, List<Address> members, RaftCodec codec) {
+        this.members = members;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -53,6 +56,10 @@ final class RaftTransport implements Transport {
     void deliverTo(Consumer<RaftMessage> started) {
         node = started;
         network.serve(RaftCall.class, call -> {
+            // One that was taken off the list may still lead in its own eyes, and must get no help to commit.
+            if (!members.contains(call.from())) {
+                throw Failure.invalid(call.from() + " is not among the members " + members);
+            }
             replies.clear();
             node.accept(codec.decode(call.from(), call.message()));
             return completedFuture(new RaftAnswer(replies.isEmpty() ? null : replies.getFirst()));

@@ -91,7 +91,7 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
-    private final List<Address> members;
+    private List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
 
@@ -129,6 +129,19 @@ public final class SimCluster {
         backendOf.put(name, backend);
         start(name, new SimDisk(world.random()));
         return name;
+    }
+
+    /** Restarts the metadata members together on another list: without those dropped, and with some new ones. */
+    public void relistMembers(List<String> dropped, int added) {
+        dropped.forEach(roles::remove);
+        List<String> kept = names(Role.METADATA);
+        IntStream.rangeClosed(1, added)
+                .forEach(nth -> roles.put("metadata-" + (processes.size() + nth), Role.METADATA));
+        members = names(Role.METADATA).stream().map(World::addressOf).toList();
+        kept.forEach(name -> node(name).kill());
+        for (String name : names(Role.METADATA)) {
+            start(name, kept.contains(name) ? node(name).disk() : new SimDisk(world.random()));
+        }
     }
 
     /** Turns off, for good, the nodes that the cluster has let go. */

@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -74,6 +75,34 @@ class ChangesTest {
                 .names(from.equals(BROKERS) ? Role.BROKER : Role.OBJECT_LOG)
                 .forEach(name -> dismiss(scene, name));
         assertThat(scene.shard(0).chain().head()).isZero();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    /** Those that are dropped keep running on the old list, which is the worst that an operator can leave them doing. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void metadataMembersAreReplacedAddedAndRemovedUnderLoad(long seed) {
+        Scene scene = new Scene(seed, SimCluster.Shape.SMALL, BROKERS);
+        scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
+        for (int[] change : new int[][] {{1, 1}, {0, 2}, {2, 0}}) {
+            List<String> dropped = scene.cluster.names(Role.METADATA).stream()
+                    .sorted(Comparator.comparing(name -> name.length()))
+                    .limit(change[0])
+                    .toList();
+            scene.app.detach(scene.clients.order(seed % 2 == 0 ? OBJECTS : BROKERS, scene.clients.allShards()));
+            scene.runMillis(seed);
+            scene.cluster.relistMembers(dropped, change[1]);
+            scene.world.await(scene.call(0).attempt(Duration.ofSeconds(2)));
+            scene.runMillis(5000);
+            dropped.forEach(name -> scene.cluster.node(name).kill());
+            scene.runMillis(3000);
+            dropped.forEach(name -> dismiss(scene, name));
+            scene.switchTo(seed % 2 == 0 ? BROKERS : OBJECTS);
+            scene.cluster.awaitGreen();
+        }
+        assertThat(scene.cluster.state().settings().expected(Role.METADATA))
+                .hasSize(3)
+                .doesNotContain("metadata-1", "metadata-2", "metadata-3");
         assertThat(scene.verify()).isGreaterThan(1000);
     }
 

@@ -52,7 +52,7 @@ final class AddCommand extends Action {
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
 
-    @Parameters(paramLabel = "ROLE", description = "writer, broker, object-log, indexer or coordinator.")
+    @Parameters(paramLabel = "ROLE", description = "writer, broker, object-log, indexer, coordinator or metadata.")
     private Role role;
 
     @Option(

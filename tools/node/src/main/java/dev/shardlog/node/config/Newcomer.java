@@ -27,7 +27,7 @@ public record Newcomer(
         @Nullable String backend,
         @Nullable OutsideBucket bucket) {
     public Newcomer {
-        if (role == Role.METADATA || role == Role.OBJECT_STORE) {
+        if (role == Role.OBJECT_STORE) {
             throw Failure.invalid(
                     "the number of nodes with the role " + role.label() + " is fixed when a cluster is created");
         }
