@@ -7,11 +7,12 @@ import dev.shardlog.bench.timeline.Hit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReportPageTest {
     private static Spread second(long writes, double waitMs) {
-        return new Spread(writes, 0, waitMs, waitMs, waitMs, waitMs);
+        return new Spread(new TreeMap<>(Map.of((long) Math.min(waitMs * 1e3, 1e15), writes)));
     }
 
     @Test
