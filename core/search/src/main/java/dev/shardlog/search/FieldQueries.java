@@ -40,8 +40,7 @@ final class FieldQueries {
         if (field != null && field.type().isNumeric()) {
             return between(path, text, true, text, true);
         }
-        // As in OpenSearch, a keyword scores the same however rare it is.
-        return field != null && field.indexed() && field.type() != FieldType.KEYWORD
+        return field != null && field.indexed() && field.type() == FieldType.TEXT
                 ? new Query.Exact(path, termOf(path, field, text))
                 : anyOf(path, List.of(text));
     }
@@ -58,10 +57,14 @@ final class FieldQueries {
             return new Query.None();
         }
         if (!field.type().isNumeric()) {
-            return new Query.Terms(
-                    path,
-                    accessTo(field),
-                    texts.stream().map(text -> termOf(path, field, text)).toList());
+            List<String> terms = texts.stream()
+                    .map(text -> termOf(path, field, text))
+                    .distinct()
+                    .toList();
+            // As in OpenSearch, a boolean scores by its rarity, and a keyword does not.
+            return field.type() == FieldType.BOOLEAN && field.indexed() && terms.size() == 1
+                    ? new Query.Exact(path, terms.getFirst())
+                    : new Query.Terms(path, accessTo(field), terms);
         }
         List<Query> any = new ArrayList<>();
         LongStream.Builder points = LongStream.builder();

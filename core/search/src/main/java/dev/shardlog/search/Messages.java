@@ -48,9 +48,16 @@ public final class Messages {
      *
      * @param scope its place in {@link Search#scopes}
      * @param exact false if {@code total} is only a lower bound
+     * @param bestScore of any match, if the search tracks scores or goes by them
      * @param best in the order in which ties are broken
      */
-    public record Part(int scope, long total, boolean exact, List<Hit> best, List<Aggregation.Partial> aggregations) {}
+    public record Part(
+            int scope,
+            long total,
+            boolean exact,
+            float bestScore,
+            List<Hit> best,
+            List<Aggregation.Partial> aggregations) {}
 
     /** @param sort a key for each level of the search's sort */
     public record Hit(float score, List<Key> sort, Document document) {}

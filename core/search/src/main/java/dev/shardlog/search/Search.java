@@ -28,7 +28,7 @@ public record Search(
      * The queries for one index.
      *
      * @param postFilter narrows the hits, but not the aggregations
-     * @param filters those of the {@code filter} aggregations, by slot
+     * @param filters the queries of aggregations, by slot
      */
     public record Scope(String index, Query query, @Nullable Query postFilter, List<Query> filters) {
         /** The queries that never give scores. */
@@ -45,6 +45,10 @@ public record Search(
     public boolean scored() {
         return top > 0
                 && (sort.isEmpty() || trackScores || sort.stream().anyMatch(level -> level.by() == SortOrder.By.SCORE));
+    }
+
+    public boolean isBestFirst() {
+        return sort.isEmpty() || sort.getFirst().isBestFirst();
     }
 
     public boolean needsStatistics() {

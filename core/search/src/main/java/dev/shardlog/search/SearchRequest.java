@@ -112,12 +112,11 @@ record SearchRequest(
                     .put("relation", exact ? "eq" : "gte");
         }
         List<Ranking.Ranked> best = Ranking.best(search, parts);
-        boolean bestFirst = search.sort().isEmpty() || search.sort().getFirst().isBestFirst();
+        boolean knowsBest =
+                search.isBestFirst() ? !best.isEmpty() : search.trackScores() && search.top() > 0 && total(parts) > 0;
         hits.put(
                 "max_score",
-                bestFirst && !best.isEmpty()
-                        ? Float.valueOf(best.getFirst().hit().score())
-                        : null);
+                knowsBest ? parts.stream().map(Messages.Part::bestScore).reduce(0f, Math::max) : null);
         ArrayNode page = hits.putArray("hits");
         best.stream()
                 .skip(from)

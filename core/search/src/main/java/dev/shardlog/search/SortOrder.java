@@ -106,7 +106,7 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
         if (column.isReal() && text.matches("-?Infinity")) {
             return Key.ofReal(Double.parseDouble(text));
         }
-        return column.type() == FieldType.BOOLEAN && json.isNumber()
+        return (column.type() == FieldType.BOOLEAN || column.type() == FieldType.DATE) && json.isNumber()
                 ? Key.of(Values.number("search_after", FieldType.LONG, text))
                 : column.parse(text);
     }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSet;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -185,17 +186,22 @@ final class Aggregator {
                     }
                     return choose(terms, aggregation.children(), tallies);
                 }
-                case Aggregation.Ranges ranges ->
+                case Aggregation.Ranges ranges -> {
+                    List<Tally> bySpan = IntStream.range(0, ranges.spans().size())
+                            .mapToObj(Key::of)
+                            .map(tally)
+                            .toList();
                     forEachValue(ranges.column(), ranges.missing(), docs, (values, doc) -> {
                         double value = values.nextValue();
                         spend(ranges.spans().size() / 8);
                         for (int i = 0; i < ranges.spans().size(); i++) {
                             if (ranges.spans().get(i).from() <= value
                                     && value < ranges.spans().get(i).to()) {
-                                tally.apply(Key.of(i)).add(doc);
+                                bySpan.get(i).add(doc);
                             }
                         }
                     });
+                }
                 case Aggregation.Histogram histogram ->
                     forEachValue(
                             histogram.column(),

@@ -33,7 +33,7 @@ final class HitFinder {
     /** What a hit weighs besides its source. */
     private static final int HIT_BYTES = 128;
 
-    record Found(long total, boolean exact, List<Messages.Hit> best) {}
+    record Found(long total, boolean exact, float bestScore, List<Messages.Hit> best) {}
 
     private final IndexSearcher searcher;
     private final Search search;
@@ -52,7 +52,7 @@ final class HitFinder {
                         .add(translator.translate(scope.postFilter(), false), BooleanClause.Occur.FILTER)
                         .build();
         if (search.top() == 0) {
-            return new Found(search.countUpTo() == 0 ? 0 : searcher.count(query), search.countUpTo() > 0, List.of());
+            return new Found(search.countUpTo() == 0 ? 0 : searcher.count(query), search.countUpTo() > 0, 0, List.of());
         }
         TopDocs top;
         if (search.sort().isEmpty()) {
@@ -63,8 +63,14 @@ final class HitFinder {
                 TopFieldCollector.populateScores(top.scoreDocs, searcher, query);
             }
         }
+        // The best score need not be among the first hits of another order.
+        ScoreDoc[] best =
+                search.trackScores() && !search.isBestFirst() ? searcher.search(query, 1).scoreDocs : top.scoreDocs;
         return new Found(
-                top.totalHits.value(), top.totalHits.relation() == TotalHits.Relation.EQUAL_TO, fetch(top.scoreDocs));
+                top.totalHits.value(),
+                top.totalHits.relation() == TotalHits.Relation.EQUAL_TO,
+                best.length == 0 ? 0 : best[0].score,
+                fetch(top.scoreDocs));
     }
 
     /** Reads the hits in the index's order, which is also Lucene's order for ties. The client sorts them. */

@@ -61,6 +61,7 @@ final class Searches {
                         parts.size(),
                         found.total(),
                         found.exact(),
+                        found.bestScore(),
                         found.best(),
                         aggregator.run(scope, translator, query)));
             }

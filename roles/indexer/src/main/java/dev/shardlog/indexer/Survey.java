@@ -43,6 +43,8 @@ final class Survey implements Vocabulary {
 
     @Override
     public List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException {
+        // These partitions count toward the size of the field even if they have none of the spellings.
+        measure(word.field());
         List<Statistics.Spelling> nearest = new ArrayList<>();
         for (Statistics.Spelling spelling : candidates(word, fuzziness)) {
             if (nearest.size() < fuzziness.maxExpansions() && frequency(new Term(word.field(), spelling.term())) > 0) {
@@ -71,9 +73,7 @@ final class Survey implements Vocabulary {
 
     @Override
     public long frequency(Term term) throws IOException {
-        if (!found.sizes().containsKey(term.field())) {
-            found.sizes().put(term.field(), counts.size(reader, term.field()));
-        }
+        measure(term.field());
         Map<String, Long> known = found.frequencies().computeIfAbsent(term.field(), field -> new TreeMap<>());
         Long frequency = known.get(term.text());
         if (frequency == null) {
@@ -81,6 +81,12 @@ final class Survey implements Vocabulary {
             known.put(term.text(), frequency);
         }
         return frequency;
+    }
+
+    private void measure(String field) throws IOException {
+        if (!found.sizes().containsKey(field)) {
+            found.sizes().put(field, counts.size(reader, field));
+        }
     }
 
     @Override
