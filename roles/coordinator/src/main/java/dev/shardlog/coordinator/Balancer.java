@@ -126,6 +126,6 @@ final class Balancer {
     }
 
     private static boolean isMovable(Shard shard) {
-        return shard.chain().open() == null || shard.settledOn(shard.desired());
+        return shard.chain().open() == null || shard.settledOn(shard.target());
     }
 }

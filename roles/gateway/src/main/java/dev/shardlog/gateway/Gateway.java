@@ -18,6 +18,7 @@ import dev.shardlog.runtime.Principal;
 import dev.shardlog.search.IndexClient;
 import dev.shardlog.search.SearchClient;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -31,6 +32,7 @@ public final class Gateway implements HttpServer.Handler {
     private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
+    private final FullDisks fullDisks;
     private final Console console = new Console();
     private final Gzip gzip;
     private final RouteTable routes;
@@ -54,6 +56,7 @@ public final class Gateway implements HttpServer.Handler {
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
+        this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor, offload);
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
@@ -143,12 +146,18 @@ public final class Gateway implements HttpServer.Handler {
         IntConsumer finished = metrics.start(match.route());
         return completedFuture(match)
                 .thenCompose(matched -> matched.answer().get())
-                .exceptionally(error -> Replies.error(Failure.of(error)))
+                .exceptionally(error -> Replies.error(explained(match.route(), Failure.of(error))))
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))
                 .thenCompose(reply -> gzip.deflated(request, reply))
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
+    }
+
+    private Failure explained(String route, Failure failure) {
+        return failure.isPassing() && Rights.anyOf(route).equals(List.of(Principal.Right.WRITE))
+                ? fullDisks.explain(failure)
+                : failure;
     }
 
     @Override

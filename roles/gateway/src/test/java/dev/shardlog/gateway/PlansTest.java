@@ -11,9 +11,11 @@ import dev.shardlog.client.api.SwitchOrder;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,19 @@ class PlansTest {
         assertThat(status().health().status()).isEqualTo(Health.Color.RED);
         assertThat(status().health().reasons()).contains(blame);
         assertThat(post("?dry_run", "{'to': 'brokers'}").text()).contains("\"obstacle\":\"" + blame);
+
+        served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.OVERLOADED, "shard 0 is overloaded"));
+        String write = "{'producer': '"
+                + served.send("POST", "/_log/producers", "")
+                        .json()
+                        .required("producer")
+                        .stringValue() + "', 'sequence': 1, 'writes': [{'op': 'delete', 'id': 'a'}]}";
+        assertThat(Stream.generate(() ->
+                                served.send("POST", "/things/_append", write).text())
+                        .limit(100)
+                        .filter(refusal -> refusal.contains("overloaded; " + blame))
+                        .findFirst())
+                .isPresent();
 
         served.api.commit("stalled", Map.of(0, 5L)).join();
         assertThat(status().health().reasons())

@@ -84,6 +84,23 @@ class PlanTest {
     }
 
     @Test
+    void shardsThatWaitForTheirWaveStillSpreadOverTheWriters() {
+        order(new Pacing(1, 0, true, 0, 0, null));
+        await(Phase.PAUSED);
+        String writer = scene.owner(7);
+        scene.cluster.node(writer).kill();
+        scene.awaitTakeover(7, writer);
+        scene.cluster.reboot(writer);
+        scene.until(
+                "the writer has its share again",
+                () -> scene.cluster.state().shards().stream()
+                                .filter(shard -> shard.owner().equals(writer))
+                                .count()
+                        >= 2);
+        assertThat(onObjects()).hasSize(1);
+    }
+
+    @Test
     void aWaveThatWasOnItsWayDoesNotOutrunAPause() {
         Wires.Rule advances = scene.world
                 .wires()

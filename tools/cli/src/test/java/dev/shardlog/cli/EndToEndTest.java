@@ -98,6 +98,7 @@ class EndToEndTest {
             underLoad(client, acked, "switch --to objects", "switch --to brokers");
             assertHolds(client.http(), acked, THERE_AND_BACK);
         }
+        steerASwitchInWaves();
         assertThat(fails("switch --to tape")).contains("tape");
         assertThat(fails("up --node nobody")).contains("no node 'nobody'");
 
@@ -120,6 +121,20 @@ class EndToEndTest {
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
             assertHolds(api, acked, THERE_AND_BACK);
         }
+    }
+
+    private void steerASwitchInWaves() {
+        String canary = "switch --to objects --canary 1 --hold --soak 0s";
+        assertThat(succeeds(canary + " --dry-run")).contains("wave 1: 0, then hold", "passed", "Nothing was ordered");
+        assertThat(succeeds(canary)).contains("holds with 1 of " + SHARDS);
+        assertThat(succeeds(canary)).contains("is this switch", "holds with 1 of " + SHARDS);
+        assertThat(succeeds("status")).contains("1 on objects", "paused");
+        assertThat(succeeds("resume --json").lines().toList().getLast()).startsWith("{\"event\":\"done\"");
+        assertThat(fails("pause")).contains("is done");
+        assertThat(succeeds("rollback")).contains(SHARDS + " shards are on brokers");
+        assertThat(fails("consumers --drop indexer-1 --yes")).contains("is an indexer");
+        assertThat(succeeds("history"))
+                .containsSubsequence("in 2 waves", "paused after", "resumed", "finished", "rolled back");
     }
 
     @Test

@@ -1,0 +1,3 @@
+# Bugs in switch plans
+
+- Shards that waited for a later wave were never moved between writers, so a writer that restarted during a paused plan got none back. Found by reading every use of `Shard.desired`; `PlanTest.shardsThatWaitForTheirWaveStillSpreadOverTheWriters` failed until the balancer looked at the target instead.

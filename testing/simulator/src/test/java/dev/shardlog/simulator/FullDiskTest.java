@@ -1,0 +1,78 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Holdback;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FullDiskTest {
+    private static final int CAPACITY_BYTES = 3 << 20;
+    private static final int WRITE_BYTES = 16 << 10;
+
+    private final Scene scene = new Scene(2, BROKERS);
+    private final List<String> brokers = scene.cluster.names(Role.BROKER);
+
+    private boolean areFull() {
+        return brokers.stream()
+                        .filter(name -> scene.cluster.condition(name).figures().get("free_bytes") == 0)
+                        .count()
+                >= 2;
+    }
+
+    private CompletableFuture<List<Ack>> write(int shard) {
+        ProducerId producer = ProducerId.issue(scene.app);
+        List<Write> writes =
+                List.of(scene.history.newWrite(producer.hashCode(), scene.clients.idIn(shard), WRITE_BYTES));
+        return scene.app
+                .retry(
+                        Duration.ofMillis(500),
+                        () -> true,
+                        () -> scene.router.appendNumbered(producer, 1, writes, Duration.ofSeconds(2)))
+                .thenApply(acks -> scene.clients.record(writes, acks));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @Tag("trap-37")
+    void aStalledConsumerIsNamedAndAllRecoversWhenItResumes(boolean mayFallBack) {
+        scene.world.await(scene.clients.commit(new Command.Exclude(OBJECTS, !mayFallBack)));
+        scene.allowCleanup();
+        SimConsumer stalled = scene.clients.consumer("stalled", true);
+        brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));
+        List<CompletableFuture<List<Ack>>> writes = new ArrayList<>();
+        while (!areFull()) {
+            assertThat(writes).as("the writes that it takes to fill the disks").hasSizeLessThan(1000);
+            writes.add(write(writes.size() % 2));
+            scene.runMillis(50);
+        }
+        // A broker at its limit still finds a little room, as it drops spare files. This is more than that.
+        IntStream.range(0, 20).forEach(more -> writes.add(write(0)));
+        scene.runMillis(15_000);
+
+        assertThat(writes.stream().allMatch(CompletableFuture::isDone))
+                .as("moved to the other backend")
+                .isEqualTo(mayFallBack);
+        assertThat(Holdback.worst(scene.cluster.state(), BROKERS, scene.app.wallMicros()))
+                .hasValueSatisfying(worst -> assertThat(worst.consumer()).isEqualTo("stalled"));
+
+        stalled.follow().commit();
+        scene.until("every write is acknowledged", () -> writes.stream().allMatch(CompletableFuture::isDone));
+        assertThat(scene.verify()).isEqualTo(writes.size());
+        assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
+        assertThat(areFull()).isFalse();
+    }
+}
