@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.host.Trust;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -229,6 +230,11 @@ public final class HttpApi implements AutoCloseable {
     /** Each replica's digest of a shard, once it has applied every write acknowledged before this call. */
     public CompletableFuture<Digest> digest(int shard) {
         return json("GET", "/_log/shards/" + shard + "/_digest", null, Digest.class);
+    }
+
+    /** Waits until these writes have been applied. Replicas remember what they did for two minutes at most. */
+    public CompletableFuture<Rejections> rejections(List<Ack> acks) {
+        return json("POST", "/_log/_rejections", Map.of("acks", acks), Rejections.class);
     }
 
     /** The answer of {@code GET /INDEX/_doc/ID}, or empty if the document or the index does not exist. */

@@ -39,6 +39,10 @@ public final class WriteRules {
                 checkIndex(write.index());
                 checkedIndex = write.index();
             }
+            if (!write.op().isForDocument()) {
+                throw invalid(
+                        write, "only the cluster itself logs a " + write.op().label());
+            }
             checkId(write.id());
             checkDocument(write);
         }

@@ -55,6 +55,10 @@ public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
         return kind != Kind.FORGOTTEN;
     }
 
+    public boolean isRefusal() {
+        return kind == Kind.CONFLICT || kind == Kind.REJECTED || kind == Kind.NO_INDEX;
+    }
+
     public String reason() {
         return new String(detail, UTF_8);
     }

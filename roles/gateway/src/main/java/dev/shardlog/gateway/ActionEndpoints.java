@@ -2,8 +2,12 @@ package dev.shardlog.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.client.api.Rejections;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
@@ -16,7 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** OpenSearch's ways to write documents. */
 final class ActionEndpoints {
@@ -42,6 +48,7 @@ final class ActionEndpoints {
         List<String> compared = with(common, List.of("if_seq_no", "if_primary_term"));
         List<String> versioned = with(compared, List.of("version", "version_type"));
         List<String> indexing = with(versioned, List.of("op_type"));
+        routes.addWithBody("POST /_log/_rejections", this::rejections);
         routes.addWithBody("POST,PUT /_bulk", this::bulk, common.toArray(String[]::new));
         routes.addWithBody("POST,PUT /{index}/_bulk", this::bulk, common.toArray(String[]::new));
         routes.addWithBody("POST /{index}/_doc", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
@@ -95,6 +102,41 @@ final class ActionEndpoints {
             throw Failure.invalid(caller.lacks(Right.READ) + ", so it cannot ask for '_source'");
         }
         return action;
+    }
+
+    /** Tells a producer, which hears only that its writes are durable, which of them were not applied. */
+    private CompletableFuture<Reply> rejections(ApiCall call) {
+        return offload.run(call.body().length, () -> acksOf(call.body()))
+                .thenCompose(documents::outcomes)
+                .thenApply(outcomes -> Replies.ok(new Rejections(
+                        IntStream.range(0, outcomes.size())
+                                .filter(ack -> outcomes.get(ack).isRefusal())
+                                .mapToObj(ack -> new Rejections.Rejection(
+                                        ack, outcomes.get(ack).reason()))
+                                .toList(),
+                        outcomes.stream().filter(outcome -> !outcome.isKnown()).count())));
+    }
+
+    private List<Ack> acksOf(byte[] body) {
+        JsonNode json = StrictJson.readObject(body, parser -> parser.<JsonNode>readValueAsTree());
+        if (json.size() != 1 || !json.path("acks").isArray() || json.get("acks").size() > Limits.REQUEST_WRITES) {
+            throw Failure.invalid("the body must have only 'acks', an array of at most " + Limits.REQUEST_WRITES);
+        }
+        ClusterState state = Surveyor.known(metadata);
+        return json.get("acks")
+                .valueStream()
+                .map(ack -> {
+                    if (!ack.path("shard").isInt()
+                            || !ack.path("position").canConvertToLong()
+                            || ack.get("position").longValue() < 0) {
+                        throw Failure.invalid("each ack needs a 'shard' and a 'position'");
+                    }
+                    return new Ack(
+                            state.shard(ack.get("shard").intValue()).number(),
+                            ack.get("position").longValue(),
+                            0);
+                })
+                .toList();
     }
 
     private CompletableFuture<Reply> write(

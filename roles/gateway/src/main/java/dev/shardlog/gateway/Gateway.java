@@ -107,7 +107,12 @@ public final class Gateway implements HttpServer.Handler {
 
         routes.add("GET,POST /_refresh", replicas::refresh);
         routes.add("GET,POST /{index}/_refresh", replicas::refresh);
-        IndexEndpoints.addTo(routes, new IndexClient(search.documents(), cluster::append));
+        IndexEndpoints.addTo(
+                routes,
+                new IndexClient(
+                        search.documents(),
+                        (producer, sequence, drops, patience) ->
+                                cluster.appendChecked(producer, sequence, drops, patience, (write, ack) -> {})));
         new GetEndpoints(search.documents(), offload).addTo(routes);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
         new QueryEndpoints(loop, search.searching(), offload).addTo(routes);

@@ -22,7 +22,7 @@ final class Rights {
             rule("GET /_log/shards/\\{shard}/.*", READ),
             rule("GET /(metrics|_(cluster|log|cat|console)/.*)", READ, OPERATE),
             rule("(PUT|POST) /_log/consumers/\\{name}(/_commit)?", READ),
-            rule("POST /_log/producers", WRITE),
+            rule("POST /_log/(producers|_rejections)", WRITE),
             rule("GET .*|POST (/\\{index})?/_(search|msearch|count|mget|refresh)", READ),
             rule("DELETE /\\{index}/_doc/.*|(PUT|POST) /(\\{index}(?!/_alias).*|_bulk)", WRITE));
 

@@ -1,7 +1,9 @@
 package dev.shardlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cli.load.CheckedAppend;
 import dev.shardlog.cli.load.DocumentFile;
 import dev.shardlog.cli.load.Loader;
 import dev.shardlog.cli.load.ReadOptions;
@@ -9,9 +11,9 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -94,8 +96,11 @@ final class LoadCommand extends Action {
     private Loader.Progress load(DocumentFile documents, PrintWriter out) throws IOException {
         try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust())) {
             long beganNs = System.nanoTime();
-            Loader loader =
-                    new Loader(client.newProducer(ProducerOptions.DEFAULT)::append, index, documents, new Report(out));
+            Loader loader = new Loader(
+                    new CheckedAppend(client.newProducer(ProducerOptions.DEFAULT)::append, client.http()::rejections),
+                    index,
+                    documents,
+                    new Report(out));
             Loader.Progress done;
             try {
                 done = loader.run();
@@ -132,14 +137,14 @@ final class LoadCommand extends Action {
         }
     }
 
-    private static CompletableFuture<Done> print(List<Write> writes, PrintWriter out) {
+    private static CompletableFuture<Rejections> print(List<Write> writes, PrintWriter out) {
         for (Write write : writes) {
             String id = new String(ApiJson.encode(write.id()), UTF_8);
             String fields = new String(write.doc(), UTF_8).substring(1);
             out.append("{\"_id\":" + id + (fields.equals("}") ? "" : ",") + fields + "\n");
         }
         out.flush();
-        return Done.now();
+        return completedFuture(Rejections.NONE);
     }
 
     private final class Report implements Loader.Listener {

@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -39,22 +40,27 @@ public final class Loader {
         void progress(Progress progress);
     }
 
-    private record Sent(CompletableFuture<?> acks, int writes, int bytes) {}
+    private record Sent(CompletableFuture<Rejections> acks, List<Long> lines, int bytes) {}
 
-    private final Function<List<Write>, CompletableFuture<?>> append;
+    private final Function<List<Write>, CompletableFuture<Rejections>> append;
     private final String index;
     private final DocumentFile file;
     private final Listener listener;
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private List<Write> batch = new ArrayList<>();
+    private List<Long> lines = new ArrayList<>();
     private int batchBytes;
     private int bytesInFlight;
     private long loaded;
     private long rejected;
+    private long unchecked;
 
-    /** The batches go to {@code append}, which is a producer's, so that they keep their order. */
+    /** The batches go to {@code append}, which is a producer's, so that they keep their order. It also tells which rows the index refused. */
     public Loader(
-            Function<List<Write>, CompletableFuture<?>> append, String index, DocumentFile file, Listener listener) {
+            Function<List<Write>, CompletableFuture<Rejections>> append,
+            String index,
+            DocumentFile file,
+            Listener listener) {
         WriteRules.checkIndex(index);
         this.append = append;
         this.index = index;
@@ -74,6 +80,7 @@ public final class Loader {
                     rejected(line, refused.getMessage());
                     return;
                 }
+                lines.add(line);
                 add(write);
             }
 
@@ -91,6 +98,9 @@ public final class Loader {
         send();
         while (!inFlight.isEmpty()) {
             awaitOldest();
+        }
+        if (unchecked > 0) {
+            listener.note(unchecked + " documents are durable, but no indexer has said whether they fit the mapping");
         }
         return progress();
     }
@@ -118,17 +128,19 @@ public final class Loader {
             awaitOldest();
         }
         if (!batch.isEmpty()) {
-            inFlight.add(new Sent(append.apply(batch), batch.size(), batchBytes));
+            inFlight.add(new Sent(append.apply(batch), lines, batchBytes));
             bytesInFlight += batchBytes;
             batch = new ArrayList<>();
+            lines = new ArrayList<>();
             batchBytes = 0;
         }
     }
 
     private void awaitOldest() {
         Sent oldest = inFlight.removeFirst();
+        Rejections rejections;
         try {
-            oldest.acks().get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+            rejections = oldest.acks().get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException failed) {
             throw Failure.of(failed);
         } catch (TimeoutException stalled) {
@@ -138,7 +150,10 @@ public final class Loader {
             throw Failure.unknown("the load was interrupted");
         }
         bytesInFlight -= oldest.bytes();
-        loaded += oldest.writes();
+        rejections.rejected().forEach(row -> listener.rejected(oldest.lines().get(row.ack()), row.reason()));
+        rejected += rejections.rejected().size();
+        unchecked += rejections.unknown();
+        loaded += oldest.lines().size() - rejections.rejected().size();
         listener.progress(progress());
     }
 }

@@ -1,9 +1,11 @@
 package dev.shardlog.cli.load;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
@@ -31,6 +33,11 @@ class LoaderTest {
     private final List<String> rejections = new ArrayList<>();
 
     private Loader loader(Stream<String> lines, Function<List<Write>, CompletableFuture<?>> append) throws IOException {
+        return checkingLoader(lines, writes -> append.apply(writes).thenApply(acks -> Rejections.NONE));
+    }
+
+    private Loader checkingLoader(Stream<String> lines, Function<List<Write>, CompletableFuture<Rejections>> append)
+            throws IOException {
         Path file = Files.write(folder.resolve("f.jsonl"), lines.toList());
         return new Loader(append, "things", new DocumentFile(file, ReadOptions.DEFAULT), new Loader.Listener() {
             @Override
@@ -48,6 +55,18 @@ class LoaderTest {
 
     private static Stream<String> manyRows() {
         return IntStream.range(0, ROWS).mapToObj(n -> "{\"id\":" + n + ",\"a\":\"" + "x".repeat(1000) + "\"}");
+    }
+
+    @Test
+    void namesTheLineOfARowThatTheIndexRefuses() throws IOException {
+        Loader.Progress done = checkingLoader(
+                        Stream.of("{\"id\":1}", "", "{", "{\"id\":2}"),
+                        writes -> completedFuture(
+                                new Rejections(List.of(new Rejections.Rejection(1, "it does not fit")), 0)))
+                .run();
+
+        assertThat(rejections).endsWith("4: it does not fit");
+        assertThat(done).isEqualTo(new Loader.Progress(1, 2, 1));
     }
 
     @Test

@@ -1,0 +1,236 @@
+package dev.shardlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.node.local.Manifest;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.message.BasicHeader;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.opensearch.client.opensearch.OpenSearchClient;
+import org.opensearch.client.opensearch._types.OpenSearchException;
+import org.opensearch.client.opensearch._types.Refresh;
+import org.opensearch.client.opensearch._types.Result;
+import org.opensearch.client.opensearch.core.BulkRequest;
+import org.opensearch.client.opensearch.core.BulkResponse;
+import org.opensearch.client.opensearch.core.SearchResponse;
+import org.opensearch.client.transport.OpenSearchTransport;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+
+/**
+ * OpenSearch's three official clients, unmodified, load and search while every shard switches there and back. Each
+ * works in rounds: it bulk-loads documents with generated ids, so that a doubled write would show, and checks that a
+ * search counts exactly those so far. A script prints a line for each round, and stops loading when its input ends.
+ */
+@Tag("outside")
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StockClientsTest {
+    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
+    private static final int PORT = Integer.getInteger(
+            "clients.port", 22000 + 30 * (int) (ProcessHandle.current().pid() % 29));
+
+    private static final int BATCH = 200;
+    private static final int ROUNDS_PER_BACKEND = 3;
+
+    public record Product(String title, String brand, int stock) {}
+
+    private record Running(Future<?> outcome, Semaphore rounds) {}
+
+    private interface Client {
+        void run(Semaphore rounds) throws Exception;
+    }
+
+    @TempDir
+    Path dir;
+
+    private final CountDownLatch switched = new CountDownLatch(1);
+
+    @Test
+    void threeClientsLoadAndSearchThroughASwitchThereAndBack() throws Exception {
+        LocalCluster cluster = LocalCluster.create(
+                dir,
+                ClusterOptions.DEFAULT.with(Map.of("port", PORT, "shards", 8)),
+                LocalCluster.Lifetime.THIS_PROCESS);
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            cluster.up();
+            Manifest manifest = cluster.manifest();
+            List<Running> clients = List.of(
+                    start(threads, rounds -> java(manifest.urls().get(0), manifest.token(), rounds)),
+                    start(
+                            threads,
+                            rounds -> script(
+                                    "python3", "catalog.py", manifest.urls().get(1), manifest.token(), rounds)),
+                    start(
+                            threads,
+                            rounds ->
+                                    script("node", "catalog.js", manifest.urls().getLast(), manifest.token(), rounds)));
+            try {
+                awaitRounds(clients);
+                for (String backend : List.of("objects", "brokers")) {
+                    assertThat(Shardlog.commandLine().execute("switch", "--to", backend, "--dir", dir.toString()))
+                            .isZero();
+                    awaitRounds(clients);
+                }
+            } finally {
+                switched.countDown();
+            }
+            for (Running client : clients) {
+                client.outcome().get();
+            }
+        } finally {
+            cluster.down();
+        }
+    }
+
+    private static Running start(ExecutorService threads, Client client) {
+        Semaphore rounds = new Semaphore(0);
+        return new Running(
+                threads.submit(() -> {
+                    client.run(rounds);
+                    return rounds;
+                }),
+                rounds);
+    }
+
+    private static void awaitRounds(List<Running> clients) throws InterruptedException, ExecutionException {
+        clients.forEach(client -> client.rounds().drainPermits());
+        for (Running client : clients) {
+            while (!client.rounds().tryAcquire(ROUNDS_PER_BACKEND, 100, TimeUnit.MILLISECONDS)) {
+                if (client.outcome().isDone()) {
+                    client.outcome().get();
+                }
+            }
+        }
+    }
+
+    private void script(String program, String script, URI url, String token, Semaphore rounds)
+            throws IOException, InterruptedException {
+        Path errors = dir.resolve(script + ".errors");
+        ProcessBuilder builder = new ProcessBuilder(program, "src/test/clients/" + script, url.toString())
+                .redirectError(errors.toFile());
+        builder.environment().put("SHARDLOG_TOKEN", token);
+        Process process = builder.start();
+        try (BufferedReader lines = process.inputReader()) {
+            while (lines.readLine() != null) {
+                rounds.release();
+                if (switched.getCount() == 0) {
+                    process.getOutputStream().close();
+                }
+            }
+            assertThat(process.waitFor())
+                    .as("%s: %s", script, Files.readString(errors))
+                    .isZero();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    private void java(URI url, String token, Semaphore rounds) throws IOException {
+        try (OpenSearchTransport transport = ApacheHttpClient5TransportBuilder.builder(HttpHost.create(url))
+                .setDefaultHeaders(new Header[] {new BasicHeader("Authorization", "Bearer " + token)})
+                .build()) {
+            OpenSearchClient client = new OpenSearchClient(transport);
+            assertThat(client.info().version().distribution()).isEqualTo("opensearch");
+            client.indices()
+                    .create(index -> index.index("java")
+                            .mappings(mapping ->
+                                    mapping.properties("brand", field -> field.keyword(keyword -> keyword))));
+            for (long loaded = BATCH; switched.getCount() > 0; loaded += BATCH) {
+                loadAndSearch(client, loaded);
+                rounds.release();
+            }
+            useSingleDocuments(client);
+        }
+    }
+
+    private static void loadAndSearch(OpenSearchClient client, long expected) throws IOException {
+        BulkRequest.Builder bulk = new BulkRequest.Builder().index("java").refresh(Refresh.True);
+        IntStream.range(0, BATCH)
+                .forEach(n -> bulk.operations(
+                        operation -> operation.index(index -> index.document(new Product("steel kettle", "b", n)))));
+        BulkResponse written = client.bulk(bulk.build());
+        assertThat(written.items())
+                .hasSize(BATCH)
+                .allSatisfy(item -> assertThat(item.status()).isEqualTo(201));
+        SearchResponse<Product> found = client.search(
+                search -> search.index("java")
+                        .query(query ->
+                                query.match(match -> match.field("title").query(text -> text.stringValue("kettle"))))
+                        .aggregations("brands", aggregation -> aggregation.terms(terms -> terms.field("brand"))),
+                Product.class);
+        assertThat(found.aggregations()
+                        .get("brands")
+                        .sterms()
+                        .buckets()
+                        .array()
+                        .getFirst()
+                        .docCount())
+                .isEqualTo(expected);
+    }
+
+    private static void useSingleDocuments(OpenSearchClient client) throws IOException {
+        Product kettle = new Product("kettle", "b", 1);
+        assertThat(client.index(index -> index.index("java").id("a").document(kettle))
+                        .result())
+                .isEqualTo(Result.Created);
+        assertThat(client.<Product, Map<String, Integer>>update(
+                                update -> update.index("java")
+                                        .id("a")
+                                        .doc(Map.of("stock", 2))
+                                        .source(source -> source.fetch(true)),
+                                Product.class)
+                        .get()
+                        .source()
+                        .stock())
+                .isEqualTo(2);
+        assertThat(client.mget(get -> get.index("java").ids("a", "none"), Product.class)
+                        .docs())
+                .hasSize(2);
+        assertThat(client.bulk(bulk -> bulk.operations(operation ->
+                                operation.index(index -> index.index("java").document(Map.of("stock", "many")))))
+                        .items()
+                        .getFirst()
+                        .error()
+                        .type())
+                .isEqualTo("mapper_parsing_exception");
+        client.indices()
+                .updateAliases(aliases -> aliases.actions(
+                        action -> action.add(add -> add.index("java").alias("beans"))));
+        assertThat(client.get(get -> get.index("beans").id("a"), Product.class).version())
+                .isEqualTo(2);
+        assertThat(client.indices()
+                        .get(get -> get.index("java"))
+                        .result()
+                        .get("java")
+                        .mappings()
+                        .properties())
+                .containsKey("stock");
+        assertThat(client.delete(delete -> delete.index("java").id("none")).result())
+                .isEqualTo(Result.NotFound);
+        client.indices().delete(delete -> delete.index("java"));
+        assertThatThrownBy(() -> client.count(count -> count.index("java")))
+                .isInstanceOf(OpenSearchException.class)
+                .hasMessageContaining("index_not_found_exception");
+    }
+}
