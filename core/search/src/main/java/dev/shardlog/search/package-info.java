@@ -6,6 +6,10 @@
  * ({@code Replicas} chooses and hedges), and merges the answers. {@code Refreshes} keeps the positions that every
  * search must reflect.
  *
+ * <p>{@link dev.shardlog.search.DocumentClient} gets documents, and finds each write's {@link dev.shardlog.search.Outcome}.
+ * {@link dev.shardlog.search.IndexClient} creates and deletes indexes and aliases; {@link dev.shardlog.search.Names}
+ * explains how replicas agree on which index a write belongs to.
+ *
  * <p>{@link dev.shardlog.search.Mappings} keeps each {@link dev.shardlog.search.Field} in the metadata, where its type
  * is decided once. {@link dev.shardlog.search.Values} reads a value as its field's type, for documents and queries
  * alike.
