@@ -66,6 +66,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     boolean holdAppends;
     long trialMicros = 1500;
     Failure appendFailure;
+    final List<String> numbersSent = new ArrayList<>();
     Duration lastPatience;
     Duration lastWait;
 
@@ -200,6 +201,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         WriteRules.check(writes);
         return later(true, () -> {
                     lastPatience = patience;
+                    numbersSent.add(producer + "/" + sequence);
                     if (appendFailure != null) {
                         throw appendFailure;
                     }

@@ -1,0 +1,121 @@
+package dev.shardlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** The document API up to the log. What applying does is tested with real indexers. */
+class ActionsTest {
+    private static final String BULK = "{'index':{'_id':'a'}}\n{}\n{'index':{'_id':'b'}}\n{\n";
+
+    @AutoClose
+    private final Served served = new Served();
+
+    private static byte[] gzip(byte[] body) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(compressed)) {
+            out.write(body);
+        }
+        return compressed.toByteArray();
+    }
+
+    private Served.Answer postGzipped(byte[] compressed) {
+        return served.start(
+                        "POST",
+                        "/things/_bulk",
+                        compressed,
+                        "Authorization",
+                        "Bearer " + Served.TOKEN,
+                        "Content-Encoding",
+                        "gzip")
+                .join();
+    }
+
+    @Test
+    void anOverloadedShardIsAskedAgainUnderTheSameNumberAndThenReportedAsUnknown() {
+        served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.OVERLOADED, "full"));
+        JsonNode first = served.send("POST", "/things/_bulk", BULK).json();
+        List<String> numbers = served.look(cluster -> List.copyOf(cluster.numbersSent));
+
+        assertThat(first.findValuesAsString("status")).containsExactly("503", "400");
+        assertThat(first.findValuesAsString("type"))
+                .containsExactly("outcome_unknown_exception", "mapper_parsing_exception");
+        assertThat(numbers).hasSizeGreaterThan(1).containsOnly(numbers.getFirst());
+
+        served.send("PUT", "/things/_doc/a?timeout=1ms", "{}").isRefusal(503, "may or may not be in the log");
+        assertThat(served.<String>look(cluster -> cluster.numbersSent.getLast()))
+                .isEqualTo(numbers.getFirst().replace("/1", "/2"));
+    }
+
+    @Test
+    void aProducerThatHasExpiredIsReplaced() {
+        served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.GONE, "forgotten"));
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
+
+        assertThat(served.<List<String>>look(cluster -> cluster.numbersSent))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .allMatch(number -> number.endsWith("/1"));
+    }
+
+    @Test
+    void whatIsOutsideTheSubsetIsNamedAndNothingIsLogged() {
+        served.send("PUT", "/things/_doc/a?routing=x", "{}").isRefusal(400, "'routing'");
+        served.send("POST", "/things/_update/a", "{'script':'x'}").isRefusal(400, "[script]");
+        served.send("POST", "/things/_bulk", BULK + "{'index':{'pipeline':'p'}}\n{}\n")
+                .isRefusal(400, "line 5: [pipeline]");
+        served.send("POST", "/things/_bulk", BULK + "{'index':{}}\n").isRefusal(400, "document is missing");
+        served.send("PUT", "/things", "{'settings':{'number_of_shards':1}}").isRefusal(400, "[number_of_shards]");
+        served.send("DELETE", "/thing*", "").isRefusal(400, "pattern");
+        served.send("POST", "/_log/_rejections", "{'acks':[{'shard':0}]}").isRefusal(400, "'position'");
+
+        assertThat(served.<List<String>>look(cluster -> cluster.numbersSent)).isEmpty();
+    }
+
+    @Test
+    void appendRefusesAnAlias() {
+        assertThat(served.send("PUT", "/things-1", "{'aliases':{'things':{}}}").status())
+                .isEqualTo(200);
+        served.send("POST", "/things/_append", "{}").isRefusal(400, "is an alias");
+    }
+
+    @Test
+    void aGzippedBodyIsBoundedOnceInflated() throws IOException {
+        postGzipped(gzip("{\"merge\":{}}\n".getBytes(UTF_8))).isRefusal(400, "[merge]");
+        postGzipped(gzip(new byte[Limits.REQUEST_BYTES + 1])).isRefusal(413, "inflates");
+        postGzipped(Arrays.copyOf(gzip(new byte[100_000]), 40)).isRefusal(400, "gzip");
+    }
+
+    @Test
+    void onlyAClientThatAcceptsGzipGetsIt() {
+        for (String accepted : List.of("gzip", "br, gzip;q=0.5", "gzip;q=0", "identity")) {
+            Served.Answer answer = served.start(
+                            "GET",
+                            "/metrics",
+                            new byte[0],
+                            "Authorization",
+                            "Bearer " + Served.TOKEN,
+                            "Accept-Encoding",
+                            accepted)
+                    .join();
+            assertThat(answer.response()
+                            .headers()
+                            .firstValue("Content-Encoding")
+                            .isPresent())
+                    .as(accepted)
+                    .isEqualTo(accepted.equals("gzip") || accepted.startsWith("br"));
+        }
+    }
+}
