@@ -6,3 +6,4 @@
 | An indexer resolved its folder against the working directory, so all local indexers would have shared one | Reading the code | `EndToEndTest` |
 | Health stayed yellow for ever after a restart, waiting for brokers to record new incarnations on ended segments, which they never do | `down`, then `up` | `EndToEndTest` |
 | `test` skipped Error Prone on every class that the launcher had already compiled. Linted builds now have a folder of their own | Modules that took 0.1 s in a CI run | None: it is the build's own layout |
+| A token with only the right to write could read a document, by asking an update to return it | Checking the new routes against the rights | `TokensTest` |

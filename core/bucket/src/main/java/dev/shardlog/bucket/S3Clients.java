@@ -3,10 +3,12 @@ package dev.shardlog.bucket;
 import static software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -35,6 +37,10 @@ import software.amazon.awssdk.services.s3.S3AsyncClient;
 
 /** The AWS SDK, set up for single attempts at bulk data: one client for each endpoint, on one connection pool. */
 final class S3Clients implements AutoCloseable {
+    private final SdkEventLoopGroup io = SdkEventLoopGroup.builder()
+            .numberOfThreads(2)
+            .threadFactory(new DefaultThreadFactory("s3-io", true))
+            .build();
     private final SdkAsyncHttpClient http;
     private final List<S3AsyncClient> clients;
 
@@ -42,9 +48,7 @@ final class S3Clients implements AutoCloseable {
         TrustManagerFactory trust = config.trust();
         http = NettyNioAsyncHttpClient.builder()
                 .tlsTrustManagersProvider(trust == null ? null : trust::getTrustManagers)
-                .eventLoopGroupBuilder(SdkEventLoopGroup.builder()
-                        .numberOfThreads(2)
-                        .threadFactory(new DefaultThreadFactory("s3-io", true)))
+                .eventLoopGroup(io)
                 .maxConcurrency(maxConnections)
                 .connectionTimeout(Duration.ofSeconds(2))
                 .build();
@@ -77,14 +81,30 @@ final class S3Clients implements AutoCloseable {
                 .putAuthScheme(new HeadersOnly())
                 .overrideConfiguration(
                         sdk -> sdk.retryStrategy(AwsRetryStrategy.doNotRetry()).apiCallTimeout(timeout))
-                .asyncConfiguration(async -> async.advancedOption(FUTURE_COMPLETION_EXECUTOR, Runnable::run))
+                .asyncConfiguration(async -> async.advancedOption(FUTURE_COMPLETION_EXECUTOR, this::afterThisEvent))
                 .build();
     }
 
+    /**
+     * Completes a call on the thread that read its answer, but only once the SDK is done with that answer. If a GET of an
+     * absent key fails any sooner, the SDK takes that for a cancellation, and closes a connection that is back in the pool.
+     */
+    private void afterThisEvent(Runnable completion) {
+        for (EventExecutor thread : io.eventLoopGroup()) {
+            if (thread.inEventLoop()) {
+                thread.execute(completion);
+                return;
+            }
+        }
+        completion.run();
+    }
+
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The threads are daemons, so nothing waits for their end.
     public void close() {
         clients.forEach(S3AsyncClient::close);
         http.close();
+        io.eventLoopGroup().shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
     /** SigV4 that leaves a PUT's body out of the signature. Its CRC32C is in a signed header, at far less cost. */
