@@ -43,6 +43,22 @@ final class Twins {
         return compare(method, path, body, (expected, actual) -> same("", expected, actual));
     }
 
+    /** Like {@link #send}, but errors must also have the same types, in the items of a bulk too. */
+    void sendTyped(String method, String path, String body) {
+        compare(method, path, body, (expected, actual) -> {
+            same("", expected, actual);
+            if (!errorTypes(expected).equals(errorTypes(actual))) {
+                throw differ("the errors' types", errorTypes(expected), errorTypes(actual));
+            }
+        });
+    }
+
+    private static List<String> errorTypes(JsonNode answer) {
+        return answer.findValues("error").stream()
+                .map(error -> error.path("type").asString(""))
+                .toList();
+    }
+
     /** The same for a search, where either server may order tied hits as it likes. */
     Api.Answer search(String path, ObjectNode request) {
         return compare(requests % 2 == 0 ? "POST" : "GET", path, request.toString(), (expected, actual) -> {
