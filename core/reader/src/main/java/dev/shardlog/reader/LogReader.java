@@ -35,6 +35,7 @@ public final class LogReader {
     private static final Duration POLL_WAIT = Duration.ofMillis(100);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(700);
     private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration HURRIED_PACE = Duration.ofMillis(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     /** How long past its wait a read goes on looking for a writer that can tell it where the tail is. */
@@ -50,6 +51,7 @@ public final class LogReader {
     private final Metadata metadata;
     private final ChainReader chains;
     private final Trigger poll;
+    private final Trigger hurry;
     private final List<Read> waiting = new ArrayList<>();
 
     /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
@@ -59,6 +61,7 @@ public final class LogReader {
         this.metadata = metadata;
         this.chains = new ChainReader(backends);
         this.poll = new Trigger(loop, pace, this::poll);
+        this.hurry = new Trigger(loop, HURRIED_PACE, poll::hurry);
     }
 
     /**
@@ -100,6 +103,11 @@ public final class LogReader {
                     return Done.DONE;
                 })));
         return Futures.all(calls).thenApply(done -> tails);
+    }
+
+    /** Brings the next poll forward, because someone waits for a write that is known to be there. */
+    public void hurry() {
+        hurry.request();
     }
 
     private void enqueue(Read read) {

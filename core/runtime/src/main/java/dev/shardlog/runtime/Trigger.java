@@ -1,6 +1,7 @@
 package dev.shardlog.runtime;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a task once on the loop, however often it is asked for before then. This is how batches form. */
 public final class Trigger {
@@ -9,6 +10,7 @@ public final class Trigger {
     private final Runnable task;
     private boolean armed;
     private long earliestNs;
+    private Loop.@Nullable Timer delayed;
 
     /** Runs are at least {@code minGap} apart, so a lone request is served at once and a stream is batched. */
     public Trigger(Loop loop, Duration minGap, Runnable task) {
@@ -25,13 +27,24 @@ public final class Trigger {
         armed = true;
         long waitNs = earliestNs - loop.nowNs();
         if (waitNs > 0) {
-            loop.schedule(Duration.ofNanos(waitNs), this::run);
+            delayed = loop.schedule(Duration.ofNanos(waitNs), this::run);
         } else {
             loop.execute(this::run);
         }
     }
 
+    /** Lets the next run go without waiting for the gap. */
+    public void hurry() {
+        earliestNs = loop.nowNs();
+        if (delayed != null) {
+            delayed.cancel();
+            delayed = null;
+            loop.execute(this::run);
+        }
+    }
+
     private void run() {
+        delayed = null;
         armed = false;
         earliestNs = loop.nowNs() + minGapNs;
         task.run();

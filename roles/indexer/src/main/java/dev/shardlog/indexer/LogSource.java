@@ -19,6 +19,9 @@ public interface LogSource {
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
 
+    /** A hint that someone waits for a write that is already in the log. */
+    default void hurry() {}
+
     static LogSource of(LogReader reader) {
         return new LogSource() {
             @Override
@@ -30,6 +33,11 @@ public interface LogSource {
             @Override
             public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
                 return reader.tails(shards);
+            }
+
+            @Override
+            public void hurry() {
+                reader.hurry();
             }
         };
     }

@@ -216,6 +216,9 @@ final class Replica {
         for (int i = 0; i < slots.length; i++) {
             floors[slots[i]] = Math.max(floors[slots[i]], positions[i] + 1);
         }
+        if (!Positions.reach(applied, floors)) {
+            around.log().hurry();
+        }
         return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> {
             Outcome[] found = new Outcome[slots.length];
             Arrays.setAll(found, i -> outcomes.at(slots[i], positions[i]));
