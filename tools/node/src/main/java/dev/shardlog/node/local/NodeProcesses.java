@@ -28,6 +28,12 @@ final class NodeProcesses {
     /** Both run the JVM in their own place, so the pid is the JVM's, and out of reach of the terminal's hang-up. */
     private static final String DETACH = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
 
+    /**
+     * Twenty JVMs that restart at once would starve their parent, which has a load to send on time. They stay in its
+     * session, because Linux shares the CPU evenly among sessions, however nice their processes are.
+     */
+    private static final List<String> YIELD = List.of("nice", "-n", "10");
+
     private final Path dir;
     private final JvmOptions jvm = JvmOptions.ofThisMachine();
 
@@ -40,11 +46,7 @@ final class NodeProcesses {
 
     long start(Manifest.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
-        List<String> command = new ArrayList<>(List.of(DETACH));
-        if (attach && cluster.allowFaults()) {
-            // Twenty JVMs that restart at once would starve their parent, which has a load to send on time.
-            command.addAll(List.of("nice", "-n", "5"));
-        }
+        List<String> command = new ArrayList<>(attach && cluster.allowFaults() ? YIELD : List.of(DETACH));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvm.of(node.role(), cluster));
         command.add("-D" + NodeMain.ATTACHED + "=" + attach);

@@ -1,0 +1,10 @@
+# Bugs found by runs on real processes
+
+| Bug | Found by | Test |
+|---|---|---|
+| After a 3 s stall at 100,000 writes/s, every lane of the client sent its whole backlog at once, was refused, and sent it again. The client's thread was saturated, and waits stayed high for 5 to 10 s. Lanes now take turns at a window for each writer | `scenarios/overload.json` | `WindowTest` |
+| While seals were slow, every switch order was refused: its preflight waited for a seal, which a cut does not need | `scenarios/overload.json` | `FallbackTest.aPreflightWaitsForNoSeal` |
+| With every object store's disk full, health named only the object log that was waiting, and never the disks | Full file systems | `ReplicationTest.fullDisksRefusePutsAndStillDelete` |
+| An imitated power loss sometimes hung a metadata member for 90 s: its loop waited for the dead disk, and so could not confirm the request. A node now stops by itself | The soak, about once in 1,000 faults | `FaultInjectorTest` |
+| The load generator ran over 50 ms late when every node restarted at once. A pause goal of 10 ms had shrunk its young generation, so it was collecting for 2% of the time | The soak, seed 104 | The promise `generator_keeps_time` |
+| Logs had stack traces for a cancelled S3 call and for a merge on a full disk, although both were handled | The soak, and full file systems | None: only the logs changed |
