@@ -6,5 +6,5 @@
 | While seals were slow, every switch order was refused: its preflight waited for a seal, which a cut does not need | `scenarios/overload.json` | `FallbackTest.aPreflightWaitsForNoSeal` |
 | With every object store's disk full, health named only the object log that was waiting, and never the disks | Full file systems | `ReplicationTest.fullDisksRefusePutsAndStillDelete` |
 | An imitated power loss sometimes hung a metadata member for 90 s: its loop waited for the dead disk, and so could not confirm the request. A node now stops by itself | The soak, about once in 1,000 faults | `FaultInjectorTest` |
-| The load generator ran over 50 ms late when every node restarted at once. A pause goal of 10 ms had shrunk its young generation, so it was collecting for 2% of the time | The soak, seed 104 | The promise `generator_keeps_time` |
+| The load generator ran over 50 ms late when every node restarted at once. Linux gave each of 19 JVMs as much CPU as the generator, because each had a session of its own. `nice` alone changed nothing, and ZGC made it worse | The soak, seed 104 | The promise `generator_keeps_time` |
 | Logs had stack traces for a cancelled S3 call and for a merge on a full disk, although both were handled | The soak, and full file systems | None: only the logs changed |
