@@ -23,6 +23,11 @@ final class OpenSearchServer implements AutoCloseable {
 
     /** It takes two ports, and lives in {@code home}, which must not exist. */
     OpenSearchServer(Path home, int port) throws IOException, InterruptedException {
+        // With concurrent search, even one shard's terms aggregations are estimates.
+        this(home, port, "1g", List.of("discovery.type=single-node", "search.concurrent_segment_search.mode=none"));
+    }
+
+    OpenSearchServer(Path home, int port, String heap, List<String> settings) throws IOException, InterruptedException {
         run("cp", "-RL", installation().toString(), home.toString());
         Files.createDirectories(home.resolve("plugins"));
         List<String> command = new ArrayList<>();
@@ -34,13 +39,11 @@ final class OpenSearchServer implements AutoCloseable {
         }
         command.addAll(List.of(
                 home.resolve("bin/opensearch").toString(),
-                "-Ediscovery.type=single-node",
                 "-Enetwork.host=127.0.0.1",
                 "-Ehttp.port=" + port,
                 "-Etransport.port=" + (port + 1),
-                // With it, even one shard's terms aggregations are estimates.
-                "-Esearch.concurrent_segment_search.mode=none",
                 "-Ecluster.routing.allocation.disk.threshold_enabled=false"));
+        settings.forEach(setting -> command.add("-E" + setting));
         log = home.resolve("output.log");
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(home.toFile())
@@ -48,6 +51,7 @@ final class OpenSearchServer implements AutoCloseable {
                 .redirectOutput(log.toFile());
         builder.environment().put("OPENSEARCH_JAVA_HOME", System.getProperty("java.home"));
         builder.environment().put("OPENSEARCH_TMPDIR", home.resolve("logs").toString());
+        builder.environment().put("OPENSEARCH_JAVA_OPTS", "-Xms" + heap + " -Xmx" + heap);
         process = builder.start();
         api = new Api(URI.create("http://127.0.0.1:" + port), "");
     }
