@@ -24,10 +24,14 @@ final class Pacer {
     /** Longer than two periods of {@link Traffic}, so that one slow second, such as a cut's, trips nothing. */
     private static final Duration SLOW_FOR = Traffic.PERIOD.multipliedBy(5).dividedBy(2);
 
-    private static final class Watch {
+    /** An order clears the writers' verdicts on its target, but their figures say so only a period later. */
+    private static final Duration VERDICTS_LAG = Traffic.PERIOD.multipliedBy(3).dividedBy(2);
+
+    private final class Watch {
+        final long firstSeenNs = loop.nowNs();
         long step = -1;
         long calmSinceNs;
-        long fastUntilNs;
+        long fastUntilNs = firstSeenNs;
     }
 
     private final Loop loop;
@@ -60,11 +64,11 @@ final class Pacer {
         Watch watch = watches.computeIfAbsent(plan.order(), unseen -> new Watch());
         boolean slow =
                 pacing.maxP99Millis() > 0 && traffic.orElse(Traffic.NONE).p99Micros() / 1000 > pacing.maxP99Millis();
-        if (!slow || watch.step < 0) {
+        if (!slow) {
             watch.fastUntilNs = loop.nowNs();
         }
-        Optional<String> breach = traffic.filter(known -> pacing.isGuarded())
-                .flatMap(known -> breach(plan, known, loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)));
+        Optional<String> breach =
+                traffic.filter(known -> pacing.isGuarded()).flatMap(known -> breach(plan, known, watch));
         if (breach.isPresent()) {
             return Optional.of(
                     signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, breach.get())));
@@ -83,17 +87,17 @@ final class Pacer {
                 : Optional.empty();
     }
 
-    private static Optional<String> breach(Plan plan, Traffic traffic, boolean slowForLong) {
+    private Optional<String> breach(Plan plan, Traffic traffic, Watch watch) {
         Double maxPercent = plan.pacing().maxRefusedPercent();
         long offered = traffic.writes() + traffic.refused();
         if (maxPercent != null && 100.0 * (double) traffic.refused() > maxPercent * (double) offered) {
             return Optional.of(
                     traffic.refused() + " of " + offered + " writes to " + plan.to() + " were refused in a second");
         }
-        if (traffic.distrusted() > 0) {
+        if (traffic.distrusted() > 0 && loop.hasElapsed(watch.firstSeenNs, VERDICTS_LAG)) {
             return Optional.of(plan.to() + " stopped answering " + traffic.distrusted() + " of the writers");
         }
-        return slowForLong
+        return loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)
                 ? Optional.of("the p99 wait on " + plan.to() + " stayed over "
                         + plan.pacing().maxP99Millis() + " ms, and was " + traffic.p99Micros() / 1000 + " ms")
                 : Optional.empty();

@@ -161,6 +161,23 @@ class PlanTest {
     }
 
     @Test
+    void theGuardDoesNotTripOnAVerdictThatTheOrderHasCleared() {
+        scene.clients.pipeline(Duration.ofMillis(60), ProducerOptions.DEFAULT);
+        scene.switchTo(OBJECTS);
+        SimBucket.Rule stall = scene.cluster.bucket().hold(call -> true);
+        scene.runMillis(5000);
+        stall.lift();
+        scene.runMillis(2000);
+        assertThat(Traffic.of(scene.cluster.condition(scene.owner(0)), OBJECTS).distrusted())
+                .isOne();
+
+        order(new Pacing(0, 0, false, Pacing.LEAST_GUARDED_SOAK_MILLIS, 1000, null));
+        scene.until(
+                "the plan ends", () -> !scene.cluster.state().plans().getLast().isActive());
+        assertThat(scene.cluster.state().plans().getLast().phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
     void theGuardLetsAHealthyTargetThroughAndWatchesTheLastWaveToo() {
         scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
         order(new Pacing(2, 3, false, Pacing.LEAST_GUARDED_SOAK_MILLIS, 1000, 0.0));

@@ -14,7 +14,7 @@ let round = 0;
 
 function showHealth(colour, label, reasons) {
   Object.assign(byId("health"), { className: `pill ${colour}`, textContent: label, hidden: false });
-  byId("reasons").hidden = reasons.length === 0;
+  byId("reason").textContent = reasons.join(" · ");
   show(
     byId("reasons"),
     reasons.map((reason) => html("li", {}, reason)),
@@ -25,9 +25,10 @@ function askForToken(why) {
   round++;
   clearTimeout(timer);
   forgetToken();
-  for (const id of ["board", "health", "reasons", "sign-out"]) {
+  for (const id of ["board", "health", "sign-out"]) {
     byId(id).hidden = true;
   }
+  byId("reason").textContent = "";
   byId("sign-in").hidden = false;
   byId("sign-in-error").textContent = why;
   byId("token").focus();

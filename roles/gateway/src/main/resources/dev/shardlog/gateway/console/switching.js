@@ -120,7 +120,9 @@ function planCard(status, plan) {
     ),
     html("div", { class: "bar" }, filled),
     html("p", { class: "quiet" }, describe(plan)),
-    ...(plan.reason === "" ? [] : [html("p", { class: "warn" }, `Because ${plan.reason}.`)]),
+    ...(plan.reason === ""
+      ? []
+      : [html("p", { class: "warn" }, `${plan.reason[0].toUpperCase()}${plan.reason.slice(1)}.`)]),
     html("div", { class: "buttons" }, ...(buttons[plan.state] ?? [])),
   );
 }
