@@ -32,8 +32,6 @@ public record Conditions(Check check, long number, long term, int flags) {
     public static final int WITH_SOURCE = 4;
     /** The request has an idempotency key, so the outcome must last as long as that. */
     public static final int KEYED = 8;
-    /** A delete does not create its index. */
-    public static final int NEEDS_INDEX = 16;
 
     /** What must hold of the document. The order is stored. */
     public enum Check {

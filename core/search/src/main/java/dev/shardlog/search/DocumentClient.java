@@ -80,6 +80,11 @@ public final class DocumentClient {
         return access.begin().thenCompose(ready -> outcomes.find(acks));
     }
 
+    /** A state that also has every index that an acknowledged write creates. */
+    public CompletableFuture<ClusterState> stateAfterWrites() {
+        return awaitApplied().thenCompose(applied -> access.read(state -> state));
+    }
+
     /** Completes once every write acknowledged before the call has been applied somewhere. */
     CompletableFuture<Done> awaitApplied() {
         return access.tailsOf(access.metadata.state().shards().stream()

@@ -104,14 +104,14 @@ record Action(
             }
             return new Conditions(versioned, number(options, "version", 0), 0, flags);
         }
-        int all = flags | (verb == Verb.DELETE ? Conditions.NEEDS_INDEX : 0);
+
         return compares
                 ? new Conditions(
                         Conditions.Check.SEQ_NO,
                         number(options, "if_seq_no", 0),
                         number(options, "if_primary_term", 1),
-                        all)
-                : new Conditions(creates ? Conditions.Check.ABSENT : Conditions.Check.NONE, 0, 0, all);
+                        flags)
+                : new Conditions(creates ? Conditions.Check.ABSENT : Conditions.Check.NONE, 0, 0, flags);
     }
 
     private static long number(Map<String, String> options, String name, long least) {

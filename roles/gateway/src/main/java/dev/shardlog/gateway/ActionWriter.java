@@ -8,6 +8,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
@@ -61,6 +62,9 @@ final class ActionWriter {
                 .stateForWriting(names)
                 .thenCompose(state -> {
                     resolve(state, request.items());
+                    return request.key() == null ? refuseIdleDeletes(state, request.items()) : Done.now();
+                })
+                .thenCompose(ready -> {
                     long deadlineNs = loop.nowNs() + request.patience().toNanos();
                     return request.key() == null
                             ? logOwn(request, deadlineNs)
@@ -91,6 +95,29 @@ final class ActionWriter {
                 item.failure = refused;
             }
         }
+    }
+
+    /** Any logged write creates its index. A plain delete should not, so it is refused here if nothing else will. */
+    private CompletableFuture<Done> refuseIdleDeletes(ClusterState state, List<Item> items) {
+        Map<String, Boolean> onlyDeletes = new HashMap<>();
+        for (Item item : items) {
+            if (item.failure == null) {
+                onlyDeletes.merge(
+                        item.index,
+                        item.action.verb() == Action.Verb.DELETE
+                                && !item.action.conditions().isExternal(),
+                        Boolean::logicalAnd);
+            }
+        }
+        onlyDeletes.entrySet().removeIf(index -> !index.getValue() || Names.isIndex(state, index.getKey()));
+        return onlyDeletes.isEmpty()
+                ? Done.now()
+                : documents.stateAfterWrites().thenApply(latest -> {
+                    items.stream()
+                            .filter(item -> onlyDeletes.containsKey(item.index) && !Names.isIndex(latest, item.index))
+                            .forEach(item -> item.failure = Names.noSuchIndex(item.index));
+                    return Done.DONE;
+                });
     }
 
     private CompletableFuture<Boolean> logOwn(Request request, long deadlineNs) {

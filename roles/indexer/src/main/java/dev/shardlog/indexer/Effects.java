@@ -103,10 +103,7 @@ final class Effects {
         if (never != null) {
             return Outcome.refused(Outcome.Kind.NO_INDEX, never);
         }
-        if (write.op() == Op.DELETE && turn.has(Conditions.NEEDS_INDEX)) {
-            return Outcome.refused(
-                    Outcome.Kind.NO_INDEX, Names.noSuchIndex(write.index()).getMessage());
-        }
+        // Even a delete waits for the index, which another replica may know of already.
         want(scope, Map.of());
         lookAhead(state, turn.notes(), write);
         return null;

@@ -44,7 +44,7 @@ class OutcomesTest {
     @Test
     void eachWriteIsJudgedAfterThoseBeforeIt() {
         assertThat(outcomes(
-                        write(Op.DELETE, "", Conditions.NEEDS_INDEX),
+                        write(Op.SET, "{}", 0),
                         write(Op.SET, "{'n':1}", 0),
                         write(Op.SET, "{'n':1,'s':'é','f':1.50,'o':{'x':[1,2],'y':2}}", Conditions.OR_CREATE),
                         write(Op.SET, "{'s':'\\u00e9','f':1.5,'o':{'x':[1, 2]}}", Conditions.SKIP_NOOP),
@@ -55,7 +55,7 @@ class OutcomesTest {
                         write(Op.DELETE, "", Conditions.Check.SEQ_NO, 4, 0),
                         write(Op.UPSERT, "{}", 0)))
                 .containsExactly(
-                        "NO_INDEX 0",
+                        "NOT_FOUND 0",
                         "NOT_FOUND 0",
                         "CREATED 1",
                         "NOOP 1",
@@ -65,6 +65,21 @@ class OutcomesTest {
                         "REJECTED 0",
                         "DELETED 3",
                         "CREATED 4");
+    }
+
+    @Test
+    void aReplicaThatHasNotHeardOfAnIndexCountsADeleteAsTheOtherDoes() {
+        rig.cutFromMetadata.add("indexer-2");
+        rig.create("shop", "{}");
+        List<Ack> acks = rig.appendAll(List.of(write(Op.DELETE, "", 0), write(Op.UPSERT, "{}", 0)));
+        rig.world.runFor(Duration.ofSeconds(1));
+        assertThat(outcomes(acks)).containsExactly("NOT_FOUND 1", "CREATED 2");
+
+        rig.cutFromMetadata.clear();
+        assertThat(rig.await(rig.client.digest(acks.getFirst().shard()))
+                        .get("agree")
+                        .booleanValue())
+                .isTrue();
     }
 
     @Test

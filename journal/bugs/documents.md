@@ -1,0 +1,5 @@
+# Bugs in the document API
+
+- A replica that had not yet heard of an index refused a delete in it, while the other replica remembered the deletion,
+  so the next write gave them different versions. Found by rereading the rule that only settled facts may decide a write.
+  The gateway now refuses such deletes, and `OutcomesTest.aReplicaThatHasNotHeardOfAnIndexCountsADeleteAsTheOtherDoes` holds it.
