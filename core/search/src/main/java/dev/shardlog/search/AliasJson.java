@@ -42,13 +42,13 @@ final class AliasJson {
     }
 
     private static boolean apply(String kind, JsonNode action, NameChange change, List<String> missing) {
-        switch (kind) {
+        return switch (kind) {
             case "add" -> {
                 Json.allow(kind, action, "index", "indices", "alias", "aliases", WRITABLE);
                 for (String index : indexes(action, change)) {
                     names(action, "alias", "aliases").forEach(alias -> change.addAlias(alias, target(index, action)));
                 }
-                return true;
+                yield true;
             }
             case "remove" -> {
                 Json.allow(kind, action, "index", "indices", "alias", "aliases", "must_exist");
@@ -62,15 +62,15 @@ final class AliasJson {
                         missing.add(alias);
                     }
                 }
-                return removed;
+                yield removed;
             }
             default -> {
                 Json.allow(kind, action, "index", "indices");
                 names(action, "index", "indices")
                         .forEach(index -> IndexClient.plainNames(index).forEach(change::delete));
-                return true;
+                yield true;
             }
-        }
+        };
     }
 
     /** Returns whether any of the indexes had such an alias. */
