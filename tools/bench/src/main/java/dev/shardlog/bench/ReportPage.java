@@ -40,14 +40,14 @@ public final class ReportPage {
             <h1>%1$s</h1>
             <p>The wait for an acknowledgement, by the second in which a write fell due: <b class="p50">median</b>,
             <b class="p99">p99</b> and <b class="max">longest</b>. Below it, the writes due per second.
-            Bands are <b class="switch">switches</b> and <b class="fault">faults</b>.</p>
+            Bands are <b class="switch">switches</b> and <b class="fault">faults</b>; point at one to see what it was.</p>
             <svg viewBox="0 0 %2$d %3$d" role="img" aria-label="Waits and writes over time">
             %4$s</svg>
             <pre>%5$s</pre>
             </html>
             """;
 
-    private record Band(String style, String label, double fromS, double toS) {}
+    private record Band(String style, String label, String detail, double fromS, double toS) {}
 
     private final Report report;
     private final StringBuilder svg = new StringBuilder();
@@ -65,10 +65,12 @@ public final class ReportPage {
                         report.orders().stream()
                                 .map(order -> new Band(
                                         "switch",
-                                        order.id() + ": to " + order.to(),
+                                        "to " + order.to(),
+                                        order.id(),
                                         order.orderedS(),
                                         order.replaced() ? order.orderedS() : order.doneS())),
-                        report.hits().stream().map(hit -> new Band("fault", hit.id(), hit.fromS(), hit.toS())))
+                        report.hits().stream()
+                                .map(hit -> new Band("fault", hit.id(), hit.what(), hit.fromS(), hit.toS())))
                 .sorted(Comparator.comparingDouble(Band::fromS))
                 .toList();
         int waitsBottom = LANE_HEIGHT * (1 + Math.min(LANES, bands.size())) + WAITS_HEIGHT;
@@ -123,7 +125,8 @@ public final class ReportPage {
                         "<rect class='%s' x='%.1f' y='%d' width='%.1f' height='%d'>",
                         band.style(), left, top, Math.max(1, x(band.toS()) - left), bottom - top))
                 .append(format(
-                        "<title>%s, %.2f s to %.2f s</title></rect>", escape(band.label()), band.fromS(), band.toS()))
+                        "<title>%s, %.2f s to %.2f s</title></rect>",
+                        escape(band.label() + ": " + band.detail()), band.fromS(), band.toS()))
                 .append(format("<text x='%.1f' y='%d'>%s</text>%n", left + 4, top + 13, escape(band.label())));
     }
 

@@ -19,12 +19,15 @@ class ReportPageTest {
     void plotsGapsAndEndlessWaitsAndKeepsNamesAsText() {
         List<Spread> seconds =
                 List.of(second(5, 1), second(5, 100), second(0, Double.NaN), second(5, Double.POSITIVE_INFINITY));
-        List<Hit> hits = List.of(new Hit("<script>", 1, 2, 0, Set.of()));
+        List<Hit> hits = List.of(new Hit("<script>", "kill broker-1", 1, 2, 0, Set.of()));
         String page = ReportPage.of(new Report("a <b>", List.of(), List.of(), Map.of(), seconds, List.of(), hits));
 
         assertThat(page)
                 .contains("<path class='p99' d='M193.5 336.0L452.5 186.0M970.5 36.0'/>")
-                .contains("<rect class='fault' x='323.0' y='0' width='259.0'", "&lt;script>", "a &lt;b> passed")
+                .contains(
+                        "<rect class='fault' x='323.0' y='0' width='259.0'",
+                        "&lt;script>: kill broker-1",
+                        "a &lt;b> passed")
                 .doesNotContain("<script", "NaN", "http:", "https:");
     }
 }

@@ -78,9 +78,9 @@ public final class Faults {
                 .map(ShardList.ShardView::shard)
                 .collect(Collectors.toSet());
         Plan plan = plan(fault, victims);
-        stage.say()
-                .accept(fault.id() + ": " + plan.words() + " "
-                        + (names.size() == nodes.all().size() ? "every node" : String.join(", ", names)));
+        String what =
+                plan.words() + " " + (names.size() == nodes.all().size() ? "every node" : String.join(", ", names));
+        stage.say().accept(fault.id() + ": " + what);
         double fromS = stage.clock().nowS();
         // A partition has two sides, and each drops what it would send.
         List<Node> involved = fault instanceof Event.Partition ? nodes.all() : victims;
@@ -89,7 +89,7 @@ public final class Faults {
         double toS = stage.clock().nowS();
         each(fault, involved, plan.end());
         stage.verdict().tested(Promise.FAULTS_ARE_APPLIED, 1);
-        hits.add(new Hit(fault.id(), fromS, toS, recoverS(fault, toS), shards));
+        hits.add(new Hit(fault.id(), what, fromS, toS, recoverS(fault, toS), shards));
     }
 
     private Plan plan(Event.Fault fault, List<Node> victims) {
