@@ -44,11 +44,12 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
         }
 
         static Comparator<Bucket> comparing(List<Order> levels) {
-            Comparator<Bucket> all = (one, other) -> 0;
-            for (Order level : levels) {
-                all = all.thenComparing(level::compare);
+            Comparator<Bucket> all = Comparator.comparing(Bucket::key);
+            for (Order level : levels.reversed()) {
+                Comparator<Bucket> first = level::compare;
+                all = first.thenComparing(all);
             }
-            return all.thenComparing(Bucket::key);
+            return all;
         }
     }
 

@@ -30,15 +30,15 @@ final class AggregationMerger {
 
     private final boolean typedKeys;
     private int buckets;
-    private boolean exact = true;
+    private boolean improvable;
 
     AggregationMerger(boolean typedKeys) {
         this.typedKeys = typedKeys;
     }
 
-    /** Whether no bucket that an indexer left out could have changed what was written. */
-    boolean isExact() {
-        return exact;
+    /** Whether the buckets that a thorough search would add could change what was written. */
+    boolean isImprovable() {
+        return improvable;
     }
 
     /** @param parts for each part, a result for each aggregation */
@@ -92,7 +92,7 @@ final class AggregationMerger {
                 ? results.stream().mapToLong(Partial::error).sum()
                 : 0;
         boolean settled = error == 0 || isSettled(terms, shown, sums, error);
-        exact &= settled;
+        improvable |= !settled && terms.thoroughCandidates() > terms.candidates();
         long all = results.stream().mapToLong(Partial::otherDocuments).sum()
                 + sums.values().stream().mapToLong(Sum::documents).sum();
         json.put("doc_count_error_upper_bound", settled ? 0 : error);
@@ -151,7 +151,7 @@ final class AggregationMerger {
                 first = Math.min(first, Values.real(sums.firstKey().number()));
                 last = Math.max(last, Values.real(sums.lastKey().number()));
             }
-            if (last - first >= Aggregation.MAX_BUCKETS) {
+            if (last - first >= Aggregation.MAX_BUCKETS || Double.isNaN(last - first)) {
                 throw Aggregation.tooManyBuckets();
             }
             for (int step = 0; step <= last - first; step++) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the query that suits a field's type. A field that the mapping lacks matches nothing. */
 final class FieldQueries {
     private static final int MAX_VALUES = 65_536;
+    private static final int MAX_PATTERNS = 64;
     private static final int MAX_TERM_CHARS = 32_766;
 
     /** Lucene turns a prefix or the end of a range into an automaton, with a state for each byte. */
@@ -24,6 +25,7 @@ final class FieldQueries {
 
     private final Mapping mapping;
     private int clauses;
+    private int patterns;
 
     FieldQueries(Mapping mapping) {
         this.mapping = mapping;
@@ -142,6 +144,10 @@ final class FieldQueries {
 
     /** The paths that fit a pattern and can be searched, multi-fields included, in order. */
     List<String> matching(String pattern) {
+        if (pattern.contains("*") && (++patterns > MAX_PATTERNS || pattern.length() > Mapping.MAX_PATH_CHARS)) {
+            throw Failure.invalid("a query may have at most " + MAX_PATTERNS + " patterns for fields, of "
+                    + Mapping.MAX_PATH_CHARS + " characters each");
+        }
         Stream<String> paths = pattern.indexOf('*') < 0
                 ? Stream.of(pattern)
                 : mapping.fields().entrySet().stream()
@@ -149,11 +155,13 @@ final class FieldQueries {
                                 Stream.of(entry.getKey()),
                                 entry.getValue().fields().keySet().stream().map(name -> entry.getKey() + "." + name)));
         return paths.filter(path -> Names.matches(pattern, path))
-                .filter(path -> field(path) instanceof Field field
-                        && field.type() != FieldType.OBJECT
-                        && (field.indexed() || field.docValues()))
+                .filter(path -> isSearchable(field(path)))
                 .sorted()
                 .toList();
+    }
+
+    private static boolean isSearchable(@Nullable Field field) {
+        return field != null && field.type() != FieldType.OBJECT && (field.indexed() || field.docValues());
     }
 
     /** Null if no document can have a value there. */

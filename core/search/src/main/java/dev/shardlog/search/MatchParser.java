@@ -114,7 +114,12 @@ final class MatchParser {
                 any.add(new Query.Boost(onField(path, match, type == Type.PHRASE), boost));
             }
         });
-        blended.forEach((analysis, group) -> any.add(match.words(group, tieBreaker, analysis)));
+        blended.forEach((analysis, group) -> any.add(
+                group.size() > 1
+                        ? match.words(group, tieBreaker, analysis)
+                        : new Query.Boost(
+                                onField(group.getFirst().path(), match, false),
+                                group.getFirst().boost())));
         return new Query.Best(any, tieBreaker);
     }
 

@@ -24,7 +24,7 @@ public final class Searching {
 
     private record Plan<T>(View view, T request) {}
 
-    private record Answer(Reply reply, boolean exact) {}
+    private record Answer(Reply reply, boolean last) {}
 
     private final Loop loop;
     private final Mappings mappings;
@@ -54,7 +54,7 @@ public final class Searching {
         return plan(indexes, parameters, body, SearchRequest::parse).thenCompose(plan -> {
             Search search = plan.request().search();
             return attempt(plan, search, parameters, startNs)
-                    .thenCompose(first -> first.exact()
+                    .thenCompose(first -> first.last()
                             ? completedFuture(first)
                             : attempt(plan, search.thoroughly(), parameters, startNs)
                                     .exceptionally(error -> {
@@ -74,16 +74,16 @@ public final class Searching {
             String indexes, SearchParameters parameters, byte[] body, BiFunction<List<Mapping>, JsonNode, T> parse) {
         return views.get().thenCompose(view -> {
             List<Mapping> found = mappings.resolveAll(view.state(), indexes);
-            // A pattern is tried on every field.
-            long work = found.stream()
-                    .mapToLong(mapping -> body.length + mapping.fields().size())
-                    .sum();
-            if (work > SearchRequest.MAX_BYTES + Mapping.MAX_FIELDS) {
+            if ((long) body.length * found.size() > SearchRequest.MAX_BYTES) {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE,
                         "a search may have " + SearchRequest.MAX_BYTES
                                 + " bytes, counted once for each of its indexes");
             }
+            // A pattern is tried on every field.
+            long work = found.stream()
+                    .mapToLong(mapping -> body.length + 8L * mapping.fields().size())
+                    .sum();
             return offload.run(work, () -> new Plan<>(view, parse.apply(found, parameters.over(Json.read(body)))));
         });
     }
@@ -105,7 +105,7 @@ public final class Searching {
                                             .map(Messages.Part::aggregations)
                                             .toList());
                         }
-                        return new Answer(reply(json, plan.view()), merger.isExact());
+                        return new Answer(reply(json, plan.view()), !merger.isImprovable());
                     });
                 });
     }

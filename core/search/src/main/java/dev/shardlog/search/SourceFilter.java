@@ -3,6 +3,7 @@ package dev.shardlog.search;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -19,8 +20,11 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
     private static final int MAX_PATTERNS = 256;
 
     public SourceFilter {
-        if (includes.size() + excludes.size() > MAX_PATTERNS) {
-            throw Failure.invalid("[_source] may have at most " + MAX_PATTERNS + " patterns");
+        if (includes.size() + excludes.size() > MAX_PATTERNS
+                || Stream.concat(includes.stream(), excludes.stream())
+                        .anyMatch(it -> it.length() > Mapping.MAX_PATH_CHARS)) {
+            throw Failure.invalid("[_source] may have at most " + MAX_PATTERNS + " patterns, of "
+                    + Mapping.MAX_PATH_CHARS + " characters each");
         }
     }
 
@@ -76,8 +80,15 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
 
     /** A member's name may hold dots, so a pattern may name an object that is only implied. */
     private static boolean covers(List<String> patterns, String path) {
-        return patterns.stream()
-                .anyMatch(pattern -> Names.matches(pattern, path) || Names.matches(pattern + ".*", path));
+        for (String pattern : patterns) {
+            if (pattern.indexOf('*') < 0
+                    ? path.startsWith(pattern)
+                            && (path.length() == pattern.length() || path.charAt(pattern.length()) == '.')
+                    : Names.matches(pattern, path) || Names.matches(pattern + ".*", path)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean reachesInto(String pattern, String path) {

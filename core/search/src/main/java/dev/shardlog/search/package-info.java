@@ -1,9 +1,11 @@
 /**
  * Documents and search, as seen from outside an indexer. Nothing here knows Lucene.
  *
- * <p>Start at {@link dev.shardlog.search.SearchClient}. It parses a request into a {@link dev.shardlog.search.Query},
- * sends one of the {@link dev.shardlog.search.Messages} to a replica of each {@link dev.shardlog.search.Partition}
- * ({@code Replicas} chooses and hedges), and merges the answers. {@code Refreshes} keeps the positions that every
+ * <p>Start at {@link dev.shardlog.search.SearchClient}, and at {@link dev.shardlog.search.Searching} for a search.
+ * {@code SearchRequest} reads the request into a {@link dev.shardlog.search.Search}, with {@code QueryParser} and
+ * {@code AggregationParser}. {@code Scatter} sends that to a replica of each {@link dev.shardlog.search.Partition}
+ * ({@code Replicas} chooses and hedges), first to sum the {@link dev.shardlog.search.Statistics} if scores need them.
+ * {@code Ranking} and {@code AggregationMerger} merge the answers. {@code Refreshes} keeps the positions that every
  * search must reflect.
  *
  * <p>{@link dev.shardlog.search.DocumentClient} gets documents, and finds each write's {@link dev.shardlog.search.Outcome}.

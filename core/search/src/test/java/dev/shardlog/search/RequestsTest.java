@@ -1,6 +1,7 @@
 package dev.shardlog.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +35,18 @@ class RequestsTest {
             {"query": {"range": {"d": {"gt": "now-1d"}}}}               | date math is not supported
             {"query": {"range": {"n": {"gt": 1, "gte": 1}}}}            | not both
             {"query": {"match_all": {"boost": -1}}}                     | [boost]
+            {"query": {"prefix": {"n": "1"}}}                           | [n] is a long
+            {"query": {"match": {"t": {"query": "a", "fuzziness": 3}}}} | [fuzziness] must be
+            {"query": {"bool": {"minimum_should_match": "most"}}}       | [minimum_should_match] must be
+            {"query": {"multi_match": {"query": "a", "type": "bool_prefix"}}} | [bool_prefix] is not supported
+            {"query": {"terms": {"t": {"index": "other"}}}}             | looking them up
+            {"sort": "t"}                                               | [t], which is text
+            {"sort": "_doc"}                                            | [_doc] is not supported
+            {"search_after": [1]}                                       | needs a [sort]
+            {"aggs": {"a": {"cardinality": {"field": "n"}}}}            | [cardinality] is not supported
+            {"aggs": {"a": {"terms": {"field": "n", "include": "x"}}}}  | [include] is not supported
+            {"aggs": {"a": {"terms": {"field": "n", "order": {"b": "asc"}}}}} | [order] by [b]
+            {"aggs": {"a": {"histogram": {"field": "d", "interval": 1}}}} | which is a date
             {"from": 9999, "size": 2}                                   | the limit is 10000
             {"size": -1}                                                | [size] must be a whole number
             {"size": 1, "size": 2}                                      | malformed JSON
@@ -72,6 +85,47 @@ class RequestsTest {
     void rangesRoundInward(String path, String range, long from, long to) {
         assertThat(new QueryParser(MAPPING).parse(json("{\"range\":{\"" + path + "\":" + range + "}}")))
                 .isEqualTo(new Query.NumberRange(path, Query.Access.BOTH, from, to));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"query": {"match": {"t": "a"}}}                                                       | true
+            {"query": {"match": {"t": "a"}}, "sort": "n"}                                          | false
+            {"query": {"match": {"t": "a"}}, "size": 0}                                            | false
+            {"query": {"bool": {"filter": {"match": {"t": "a"}}, "must": {"prefix": {"t": "a"}}}}} | false
+            {"post_filter": {"fuzzy": {"t": "a"}}}                                                 | true
+            """)
+    void onlyScoredOrFuzzyTextTakesARoundForStatistics(String request, boolean needed) {
+        assertThat(SearchRequest.parse(List.of(MAPPING), json(request)).search().needsStatistics())
+                .isEqualTo(needed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 5, 2",
+        "-2, 5, 3",
+        "-9, 5, 0",
+        "75%, 5, 3",
+        "-25%, 5, 4",
+        "2<-25% 9<-3, 2, 2",
+        "2<-25% 9<-3, 8, 6",
+        "2<-25% 9<-3, 10, 7"
+    })
+    void minimumShouldMatchCountsFromEitherEnd(String rule, int clauses, int required) {
+        assertThat(new MinimumMatch(rule).of(clauses)).isEqualTo(required);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "a.x"                                  | {"a":[{"x":1.50}]}
+            ["b", "*.y"]                           | {"a":[{"y":2},{"y":3}],"b.c":null}
+            {"includes": "a", "excludes": "a.y"}   | {"a":[{"x":1.50},7]}
+            """)
+    void aSourceFilterReachesIntoArraysAndDottedNames(String filter, String kept) {
+        byte[] source = "{\"a\": [{\"x\": 1.50, \"y\": 2}, {\"y\": 3}, 7], \"b.c\": null}".getBytes(UTF_8);
+        assertThat(requireNonNull(SourceFilter.parse(json(filter))).apply(source))
+                .asString(UTF_8)
+                .isEqualTo(kept);
     }
 
     @Test

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class Aggregator {
     private static final long MAX_HELD_BYTES = 128 << 20;
 
-    /** A few seconds' worth. A step is reading one value. */
-    private static final long MAX_STEPS = 500_000_000;
+    /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
+    private static final long MAX_STEPS = 200_000_000;
 
     private static final int STEPS_TO_OPEN_A_SEGMENT = 50;
     private static final int BUCKET_BYTES = 128;
@@ -93,8 +93,8 @@ final class Aggregator {
     private void spend(long work) {
         steps += work;
         if (steps > MAX_STEPS) {
-            throw Failure.invalid(
-                    "the aggregations read over " + MAX_STEPS + " values on one indexer, which is the limit");
+            throw Failure.invalid("the aggregations read over " + MAX_STEPS
+                    + " documents and values on one indexer, which is the limit");
         }
     }
 
@@ -271,8 +271,9 @@ final class Aggregator {
 
         private void forEachValue(Column column, @Nullable Key missing, DocIdSet docs, Columns.Reader reader)
                 throws IOException {
-            Columns values = new Columns(searcher.getLeafContexts(), scope.index(), column, missing);
-            forEach(docs.iterator(), doc -> {
+            DocIdSetIterator each = docs.iterator();
+            Columns values = new Columns(searcher.getLeafContexts(), scope.index(), column, missing, each.cost());
+            forEach(each, doc -> {
                 int count = values.moveTo(doc);
                 spend(count);
                 for (int i = 0; i < count; i++) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one column for documents in rising order, across segments. */
 final class Columns {
-    /** A segment's terms are remembered by number if it has no more than this many. */
+    /** This many of a segment's terms are remembered by number, at most. */
     private static final int MAX_REMEMBERED_TERMS = 1 << 16;
 
     /** Takes the next of a document's values. */
@@ -30,6 +30,7 @@ final class Columns {
     private final String field;
     private final Column column;
     private final @Nullable Key missing;
+    private final long toRemember;
     private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
     private SortedSetDocValues terms = DocValues.emptySortedSet();
     private @Nullable Key[] remembered = new Key[0];
@@ -37,7 +38,9 @@ final class Columns {
     private int end;
     private boolean absent;
 
-    Columns(List<LeafReaderContext> leaves, String index, Column column, @Nullable Key missing) {
+    Columns(List<LeafReaderContext> leaves, String index, Column column, @Nullable Key missing, long documents) {
+        // A small bucket must not pay for a large table.
+        this.toRemember = Math.min(MAX_REMEMBERED_TERMS, 8 * documents);
         this.leaves = leaves;
         this.field = Schema.scoped(index, column.path());
         this.column = column;
@@ -91,7 +94,7 @@ final class Columns {
         if (isTerms()) {
             terms = Objects.requireNonNullElseGet(
                     leaf.reader().getSortedSetDocValues(field), DocValues::emptySortedSet);
-            remembered = new Key[(int) Math.min(terms.getValueCount(), MAX_REMEMBERED_TERMS)];
+            remembered = new Key[(int) Math.min(terms.getValueCount(), toRemember)];
         } else {
             numbers = Objects.requireNonNullElseGet(
                     leaf.reader().getSortedNumericDocValues(field), DocValues::emptySortedNumeric);

@@ -12,5 +12,9 @@
  * <p>What a write means is in {@code Applier}, {@code JsonObject} and {@code DocumentWalker}; none of it depends on
  * time or on when a refresh happens. What Lucene holds is in {@code Schema}. {@code Snapshots} decides when to upload
  * and what to delete, {@code Upload} does it, and {@code Snapshot} and {@code Manifest} are the stored forms.
+ *
+ * <p>{@code Searches} runs the rounds of a search. {@code Translator} makes Lucene's query, first for {@code Survey}
+ * to count its terms with {@code LiveCounts}, and then for {@code Scoring}, which has the sums of all indexers.
+ * {@code HitFinder} and {@code Aggregator} read what it matches.
  */
 package dev.shardlog.indexer;

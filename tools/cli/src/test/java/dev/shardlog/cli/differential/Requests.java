@@ -17,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Makes random searches of any index. It takes the fields from the mapping, and the values from the documents. */
 final class Requests {
+    /** Of aggregations. */
+    private static final int DEPTH = 3;
+
     private final RandomGenerator random;
     private final List<ObjectNode> documents;
     private final Map<String, JsonNode> fields = new TreeMap<>();
@@ -50,8 +53,9 @@ final class Requests {
         maybe(3, search, "size", () -> random.nextInt(25));
         maybe(6, search, "post_filter", () -> query(1));
         maybe(3, search, "sort", this::sort);
-        maybe(3, search, "aggs", () -> aggregations(3));
-        maybe(10, search, "track_total_hits", () -> one(true, false, 100_000));
+        maybe(3, search, "aggs", () -> aggregations(DEPTH));
+        // Unless it has to count them, OpenSearch can miss hits of a range with a post filter.
+        maybe(10, search, "track_total_hits", () -> one(true, search.has("post_filter"), 100_000));
         maybe(10, search, "track_scores", () -> true);
         maybe(
                 3,
@@ -214,7 +218,7 @@ final class Requests {
                 yield object("histogram", options);
             }
             case 4 -> object("filter", query(1));
-            default -> terms(any, number);
+            default -> terms(any, number, depth == DEPTH);
         };
         if (!aggregation.has("aggs")
                 && Stream.of("range", "histogram", "filter", "terms").anyMatch(aggregation::has)) {
@@ -223,13 +227,13 @@ final class Requests {
         return aggregation;
     }
 
-    private ObjectNode terms(String path, String number) {
+    private ObjectNode terms(String path, String number, boolean outermost) {
         ObjectNode options = object("field", path);
         ObjectNode aggregation = object();
         maybe(2, options, "size", () -> random.nextInt(1, 20));
         if (random.nextInt(6) == 0) {
             // OpenSearch applies the minimum only to the buckets that its shard has chosen.
-            options.put("min_doc_count", random.nextInt(4)).put("shard_size", 10_000);
+            options.put("min_doc_count", random.nextInt(outermost ? 0 : 1, 4)).put("shard_size", 10_000);
         }
         maybe(6, options, "missing", () -> value(path));
         maybe(3, options, "order", () -> object(one("_key", "_count", "m.max"), one("asc", "desc")));

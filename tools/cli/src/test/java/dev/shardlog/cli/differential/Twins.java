@@ -95,7 +95,7 @@ final class Twins {
         System.out.printf("%d of %d requests differ; OpenSearch failed %d%n", differences.size(), requests, unanswered);
         assertThat(unanswered).isLessThanOrEqualTo(requests / 100);
         assertThat(differences.stream()
-                        .sorted(Comparator.comparing(String::length))
+                        .sorted(Comparator.comparingInt(String::length))
                         .limit(40)
                         .collect(Collectors.joining("\n")))
                 .as("%d of %d requests differ", differences.size(), requests)

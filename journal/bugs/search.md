@@ -1,0 +1,10 @@
+# Search
+
+| Bug | Found by |
+|---|---|
+| An indexer with none of a fuzzy word's spellings left its documents out of the field's size, so the scores were about 10% too low | The comparison with OpenSearch |
+| `search_after` refused the sort value that a document without a date had been given, so paging stopped there | The comparison with OpenSearch |
+| With `track_scores` and a sort by field, `max_score` was null | The comparison with OpenSearch |
+| `terms` with one boolean had a constant score | The comparison with OpenSearch |
+| A range with no documents had no terms within it, even with `"min_doc_count": 0` | The comparison with OpenSearch |
+| In `cross_fields`, a field alone with its analyser lost its boost when the text had only stop words | The comparison with OpenSearch, past its usual 1,500 searches |

@@ -1,0 +1,119 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.search.SearchParameters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class ScoringTest {
+    private static final String PROPERTIES = """
+            {"title": {"type": "text"}, "about": {"type": "text", "analyzer": "english"}, "n": {"type": "integer"}}""";
+
+    private static final List<String> WORDS =
+            List.of("desk", "disk", "desks", "dusk", "oak", "oaks", "red", "the", "lamp");
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'match': {'title': 'oak desk lamp'}}",
+                "{'match': {'title': {'query': 'dask', 'fuzziness': 2, 'max_expansions': 2}}}",
+                "{'match_phrase': {'about': {'query': 'oaks the desk', 'slop': 1}}}",
+                "{'multi_match': {'query': 'red desks', 'fields': ['title^2', 'about'], 'type': 'cross_fields'}}",
+                // Only one indexer has this word, but the documents of all count toward its rarity.
+                "{'fuzzy': {'title': 'walnot'}}"
+            })
+    void manyShardsWithAHistoryScoreLikeOneWithout(String query) {
+        Rig one = new Rig(1, 1, 1).startAll();
+        Rig many = new Rig(2, 32, 6).startAll();
+        one.create("shop", PROPERTIES);
+        many.create("shop", PROPERTIES);
+        RandomGenerator random = new Random(1);
+        for (int round = 0; round < 3; round++) {
+            for (int n = 0; n < 300; n++) {
+                Write write = Write.upsert("shop", "" + n, product(random, n));
+                if (round == 0 || n % 7 == 0) {
+                    one.append(write);
+                    many.append(write);
+                }
+                if (n % 9 == 0) {
+                    many.append(
+                            round < 2
+                                    ? Write.upsert("shop", "gone" + n, "{\"title\": \"dask dask oak\"}")
+                                    : Write.delete("shop", "gone" + n));
+                    many.append(Write.upsert("other", round + "-" + n, product(random, n)));
+                }
+            }
+            many.refresh("shop");
+        }
+        one.refresh("shop");
+
+        String search = "{\"size\": 300, \"query\": " + query.replace('\'', '"') + "}";
+        assertThat(scores(many.search("shop", search))).isNotEmpty().isEqualTo(scores(one.search("shop", search)));
+    }
+
+    private static String product(RandomGenerator random, int n) {
+        Supplier<String> text = () -> Stream.generate(() -> WORDS.get(random.nextInt(1 + random.nextInt(WORDS.size()))))
+                .limit(random.nextInt(8))
+                .collect(Collectors.joining(" "));
+        return "{\"title\": \"%s\", \"about\": \"%s\", \"n\": %d}"
+                .formatted(n == 5 ? "walnut" : text.get(), text.get(), n);
+    }
+
+    private static Map<String, Float> scores(JsonNode answer) {
+        return answer.at("/hits/hits")
+                .valueStream()
+                .collect(Collectors.toMap(
+                        hit -> hit.get("_id").asString(),
+                        hit -> hit.get("_score").floatValue()));
+    }
+
+    @Test
+    void searchAfterVisitsEveryDocumentOnceEvenWithoutTheField() {
+        Rig rig = new Rig(1, 16, 4).startAll();
+        rig.create("shop", "{\"added\": {\"type\": \"date\"}}");
+        IntStream.range(10, 60)
+                .forEach(n -> rig.append(Write.upsert("shop", "" + n, n < 30 ? "{\"added\": " + n / 4 + "}" : "{}")));
+        rig.refresh("shop");
+
+        List<String> seen = new ArrayList<>();
+        String first = "{\"size\": 7, \"sort\": [\"added\", \"_id\"]";
+        JsonNode hits = rig.search("shop", first + "}").at("/hits/hits");
+        while (!hits.isEmpty()) {
+            seen.addAll(hits.findValuesAsString("_id"));
+            hits = rig.search(
+                            "shop",
+                            first + ", \"search_after\": "
+                                    + hits.get(hits.size() - 1).get("sort") + "}")
+                    .at("/hits/hits");
+        }
+        assertThat(seen)
+                .isEqualTo(IntStream.range(10, 60).mapToObj(String::valueOf).toList());
+    }
+
+    @Test
+    void pagesWithOnePreferenceFitTogetherThoughEveryHitTies() {
+        Rig rig = new Rig(1, 16, 4).startAll();
+        IntStream.range(0, 100).forEach(n -> rig.append(Write.upsert("shop", "" + n, "{}")));
+        rig.refresh("shop");
+
+        assertThat(IntStream.range(0, 10)
+                        .mapToObj(page -> new SearchParameters(Map.of("preference", "me", "from", "" + 10 * page)))
+                        .map(page -> rig.await(rig.client.searching().search("shop", page, new byte[0])))
+                        .flatMap(answer -> answer.findValuesAsString("_id").stream()))
+                .hasSize(100)
+                .doesNotHaveDuplicates();
+    }
+}
