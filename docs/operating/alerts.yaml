@@ -71,3 +71,7 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} is up, but has not caught up."}
+      - alert: ShardlogCertificateEnds
+        expr: min by (node) (shardlog_node_certificate_expires_s) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.node }} ends in {{ $value | humanizeDuration }}."}
