@@ -23,7 +23,8 @@ class AlertsTest {
 
     @Test
     void theSampleRulesNameOnlySeriesAndLabelsThatExist() throws IOException {
-        served.change(cluster -> cluster.conditions.put("broker-1", new Condition("", Map.of("free_bytes", 1L, "certificate_expires_s", 1L))));
+        served.change(cluster -> cluster.conditions.put(
+                "broker-1", new Condition("", Map.of("free_bytes", 1L, "certificate_expires_s", 1L))));
         List<String> scraped = served.get("/metrics").text().lines().toList();
         String rules = Files.readString(MANUAL.resolve("alerts.yaml"));
 

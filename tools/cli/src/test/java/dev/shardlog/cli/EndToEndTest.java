@@ -54,7 +54,7 @@ class EndToEndTest {
     @TempDir
     Path dir;
 
-    private final StringBuffer everythingPrinted = new StringBuffer();
+    private final StringBuilder everythingPrinted = new StringBuilder();
 
     private record Outcome(int status, String printed) {}
 
