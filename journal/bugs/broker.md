@@ -2,3 +2,6 @@
 
 - An append's timeout was a fixed second, so a broker whose answers always took longer confirmed nothing, however often it
   was asked. The timeout now doubles. Found by rereading the resend path; `answersThatTakeLongerThanTheFirstTimeoutStillCount`.
+- A tail repair filled its holes one after another and gave up at the first lost message, so with a tenth of the messages lost a
+  takeover could take over a minute. It now fills 16 side by side. Found when an unrelated change shifted a seed of
+  `aTailFoundAmidAppendsAndLostMessagesCoversAllThatIsEverConfirmed`; 4 of its first 150 seeds failed before, and none does now.

@@ -6,8 +6,10 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 final class TailRepair {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int STEP_BYTES = 1 << 20;
+
+    /** A lossy network leaves many small holes, and one lost message must not hold up the filling of all the others. */
+    private static final int LANES = 16;
 
     private final Peers peers;
     private final SegmentId segment;
@@ -28,13 +33,15 @@ final class TailRepair {
 
     /** Fails in a passing way if a broker does. What was copied by then stays, so the next attempt has less to do. */
     CompletableFuture<Done> run() {
-        CompletableFuture<Done> repaired = Done.now();
+        List<CompletableFuture<Done>> lanes = new ArrayList<>(Collections.nCopies(LANES, Done.now()));
+        int turn = 0;
         for (Holder source : evidence.answers().keySet()) {
             for (Ranges.Span span : evidence.onlyOn(source).spans()) {
-                repaired = repaired.thenCompose(done -> copy(source, span.from(), span.to()));
+                int lane = turn++ % LANES;
+                lanes.set(lane, lanes.get(lane).thenCompose(done -> copy(source, span.from(), span.to())));
             }
         }
-        return repaired;
+        return Futures.all(lanes).thenApply(all -> Done.DONE);
     }
 
     private CompletableFuture<Done> copy(Holder source, long from, long to) {
