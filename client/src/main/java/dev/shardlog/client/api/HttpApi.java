@@ -94,6 +94,11 @@ public final class HttpApi implements AutoCloseable {
         return json("GET", "/_log/shards?tails=false", null, ShardList.class);
     }
 
+    /** Like {@link #chains}, but with no segments, so that it is cheap to poll however long the history is. */
+    public CompletableFuture<ShardList> whereabouts() {
+        return json("GET", "/_log/shards?tails=false&segments=0", null, ShardList.class);
+    }
+
     /**
      * Orders a switch. Sending the same order again is safe. It fails with {@code CONFLICT} if another order has come
      * since {@code ifVersion}, or if the target cannot take writes.

@@ -1,13 +1,18 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Shows one backend its part of the metadata. */
 public final class BackendRegistry implements Registry {
@@ -52,12 +57,49 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
-    public List<Linked> segments() {
-        return metadata.state().shards().stream()
-                .flatMap(shard -> shard.chain().segments().stream())
-                .filter(segment -> segment.backend().equals(backend))
-                .map(segment -> new Linked(segment.storedAs(), segment.placement(), segment.fate()))
-                .toList();
+    public List<Linked> segments(int shard) {
+        List<Shard> shards = metadata.state().shards();
+        return (shard < shards.size() ? shards.get(shard).chain() : Chain.EMPTY)
+                .segments().stream()
+                        .filter(segment -> segment.backend().equals(backend))
+                        .map(segment -> new Linked(segment.storedAs(), segment.placement(), segment.fate()))
+                        .toList();
+    }
+
+    @Override
+    public Supplier<List<Linked>> follow() {
+        return new Supplier<>() {
+            private List<Shard> seen = List.of();
+
+            @Override
+            public List<Linked> get() {
+                List<Shard> before = seen;
+                seen = metadata.state().shards();
+                return changes(before, seen);
+            }
+        };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share a chain until it changes.
+    private List<Linked> changes(List<Shard> before, List<Shard> now) {
+        List<Linked> changes = new ArrayList<>();
+        BiConsumer<Segment, Fate> add = (segment, fate) -> {
+            if (segment.backend().equals(backend)) {
+                changes.add(new Linked(segment.storedAs(), segment.placement(), fate));
+            }
+        };
+        for (Shard shard : now) {
+            Chain earlier =
+                    before.isEmpty() ? Chain.EMPTY : before.get(shard.number()).chain();
+            if (shard.chain() != earlier) {
+                shard.chain()
+                        .compareWith(
+                                earlier,
+                                removed -> add.accept(removed, new Fate.Dead()),
+                                changed -> add.accept(changed, changed.fate()));
+            }
+        }
+        return changes;
     }
 
     @Override

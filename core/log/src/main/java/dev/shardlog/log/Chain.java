@@ -1,10 +1,13 @@
 package dev.shardlog.log;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,16 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
 
     public static SegmentId copyId(int shard, int number) {
         return new SegmentId(shard, COPY_EPOCH, number);
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Chain unpack(PackedChain packed) {
+        return packed.unpack();
+    }
+
+    @JsonValue
+    PackedChain pack() {
+        return PackedChain.of(this);
     }
 
     /** The oldest position kept. */
@@ -67,7 +80,7 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
     /** Lets the copy in progress take the place of an ended segment. */
     public Chain adopt(SegmentId id, SegmentId copy, Destination at) {
         Segment segment = find(id);
-        if (copy.number() != copies) {
+        if (!copy.equals(copyId(id.shard(), copies))) {
             return this;
         }
         return (segment == null || segment.end() == null ? this : with(segment.replacedBy(copy, at))).nextCopy();
@@ -91,7 +104,7 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
         if (last != null) {
             longer.set(longer.size() - 1, last.ended(link.end()));
         }
-        longer.add(next);
+        longer.add(last == null ? next : next.sharingPlaceWith(last));
         return new Chain(epoch, copies, List.copyOf(longer));
     }
 
@@ -121,6 +134,24 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
                 segment.id().compareTo(keep) < 0 && segment.endPosition().orElse(Long.MAX_VALUE) <= needed);
         int dropped = Math.min(passed, newestCheckpoint);
         return dropped <= 0 ? this : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())));
+    }
+
+    /**
+     * Tells how this chain differs from an earlier version. A segment that has moved to a copy is both removed and
+     * changed. It relies on segments leaving only at the head, and joining only at the tail.
+     */
+    public void compareWith(Chain earlier, Consumer<Segment> removed, Consumer<Segment> changed) {
+        int at = 0;
+        for (Segment old : earlier.segments) {
+            Segment now = at < segments.size() && segments.get(at).id().equals(old.id()) ? segments.get(at++) : null;
+            if (now == null || !now.storedAs().equals(old.storedAs())) {
+                removed.accept(old);
+            }
+            if (now != null && !now.equals(old)) {
+                changed.accept(now);
+            }
+        }
+        segments.subList(at, segments.size()).forEach(changed);
     }
 
     private @Nullable Segment storedAs(SegmentId id) {

@@ -59,6 +59,15 @@ public record Segment(
         return end == null ? new Fate.Open() : new Fate.Ended(end.length());
     }
 
+    boolean liesWith(Segment other) {
+        return backend.equals(other.backend) && placement.equals(other.placement);
+    }
+
+    /** A roll keeps its place, and a long chain should hold that once in memory. */
+    Segment sharingPlaceWith(Segment other) {
+        return liesWith(other) ? new Segment(id, copy, other.backend, other.placement, start, checkpointed, end) : this;
+    }
+
     Segment ended(End at) {
         return new Segment(id, copy, backend, placement, start, at.length() > 0, at);
     }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Wire;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +24,41 @@ class ChainTest {
         Segment next = Segment.open(id, "brokers", NOWHERE, last == null ? 0 : last.positionAfter(lengthOfLast));
         chain = chain.link(new Link(last == null ? null : last.id(), new Segment.End(lengthOfLast, 0, 0), next));
         return id;
+    }
+
+    @Test
+    void aChainOfEveryKindOfSegmentSurvivesEncoding() {
+        assertThat(Wire.decode(Wire.encode(chain), Chain.class)).isEqualTo(chain);
+        link(0, 0);
+        SegmentId copied = link(1, 0);
+        link(2, 7);
+        chain = chain.nextEpoch().nextCopy().adopt(copied, Chain.copyId(0, 1), ELSEWHERE);
+        chain = chain.checkpointed(link(0, 3));
+        assertThat(chain.fate(Chain.copyId(0, 1))).isEqualTo(new Fate.Ended(7));
+        assertThat(Wire.decode(Wire.encode(chain), Chain.class)).isEqualTo(chain);
+    }
+
+    @Test
+    void aSegmentAddsUnderFiftyBytesToTheMetadata() {
+        link(0, 0);
+        int before = Wire.encode(chain).length;
+        IntStream.rangeClosed(1, 200).forEach(number -> link(number, 1_000_000));
+        assertThat(Wire.encode(chain).length - before).isLessThan(200 * 50);
+    }
+
+    @Test
+    void aComparisonNamesOnlyWhatChanged() {
+        List<SegmentId> ids =
+                IntStream.range(0, 200).mapToObj(number -> link(number, 5)).toList();
+        Chain earlier = chain;
+        SegmentId added = link(200, 5);
+        SegmentId copy = Chain.copyId(0, 1);
+        chain = chain.trim(ids.get(1), Long.MAX_VALUE).nextCopy().adopt(ids.get(50), copy, ELSEWHERE);
+        List<Segment> removed = new ArrayList<>();
+        List<Segment> changed = new ArrayList<>();
+        chain.compareWith(earlier, removed::add, changed::add);
+        assertThat(removed).extracting(Segment::storedAs).containsExactly(ids.getFirst(), ids.get(50));
+        assertThat(changed).extracting(Segment::storedAs).containsExactly(copy, ids.getLast(), added);
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** All that a backend's servers and clients know of the cluster. Answers may be stale, but never go backward. */
 public interface Registry {
@@ -31,8 +32,14 @@ public interface Registry {
 
     Fate fate(SegmentId segment);
 
-    /** Every linked segment on this backend. It takes time in proportion to their number. */
-    List<Linked> segments();
+    /** One shard's linked segments on this backend. */
+    List<Linked> segments(int shard);
+
+    /**
+     * Follows the linked segments on this backend. The first call of the result gives them all. Each later one gives
+     * only those that have changed since, with those that have left as dead, and costs little while few have.
+     */
+    Supplier<List<Linked>> follow();
 
     /** Calls the listener on the loop whenever any answer here may have changed. */
     void onChange(Runnable listener);

@@ -14,17 +14,25 @@ import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Compares what a broker holds with what the registry says that it should, and closes the gap: it refills what is
  * missing, moves a lost broker's share to a spare one, and reports what it still waits for. It keeps no record, so any
  * restart with any disk comes to the same end.
+ *
+ * <p>A segment that has ended and is whole is not looked at again until it changes, a broker is lost, or damage is found.
  */
 final class Upkeep {
     private static final Duration EVERY = Duration.ofMillis(500);
     private static final int MAX_RELOCATIONS = 64;
+
+    /** What can unsettle a segment that has not changed. */
+    private record Losses(List<String> brokers, long damage) {}
 
     private final Loop loop;
     private final Registry registry;
@@ -36,6 +44,11 @@ final class Upkeep {
     /** Ended segments that were short last time. One that has only just rolled gets a round for its last appends. */
     private Set<SegmentId> shortBefore = Set.of();
 
+    /** The segments that name this broker, and are open, short or stranded. */
+    private final Map<SegmentId, Linked> unsettled = new LinkedHashMap<>();
+
+    private Supplier<List<Linked>> changes;
+    private Losses losses = new Losses(List.of(), 0);
     private int relocations;
 
     Upkeep(Loop loop, Network network, Registry registry, Presence presence, BlockStore store, BrokerTuning tuning) {
@@ -43,6 +56,7 @@ final class Upkeep {
         this.registry = registry;
         this.presence = presence;
         this.store = store;
+        this.changes = registry.follow();
         this.peers = new Peers(loop, network, registry);
         this.refill = new Refill(peers, presence.name(), store, tuning.refillBytesPerSecond());
     }
@@ -63,12 +77,9 @@ final class Upkeep {
         List<Linked> lacking = new ArrayList<>();
         int unended = 0;
         int stranded = 0;
-        for (Linked segment : registry.segments()) {
-            List<Holder> holders = segment.placement().holders();
-            if (holders.stream().noneMatch(holder -> holder.name().equals(self.name()))) {
-                continue;
-            }
-            boolean writtenHere = holders.contains(self);
+        absorbChanges();
+        for (Linked segment : List.copyOf(unsettled.values())) {
+            boolean writtenHere = segment.placement().holders().contains(self);
             boolean ended = segment.fate() instanceof Fate.Ended;
             if (!refill.missing(segment).isEmpty()) {
                 shortNow.add(segment.id());
@@ -81,11 +92,34 @@ final class Upkeep {
             }
             if (ended && relocateIfStranded(segment)) {
                 stranded++;
+            } else if (ended && !shortNow.contains(segment.id())) {
+                unsettled.remove(segment.id());
             }
         }
         shortBefore = shortNow;
         refill.want(lacking);
         report(lacking.size(), unended, stranded);
+    }
+
+    private void absorbChanges() {
+        Losses latest = new Losses(
+                registry.servers().stream()
+                        .filter(server -> server.liveness() == Liveness.LOST)
+                        .map(Registry.Server::name)
+                        .toList(),
+                store.lossesToDamage());
+        if (!latest.equals(losses)) {
+            losses = latest;
+            changes = registry.follow();
+            unsettled.clear();
+        }
+        for (Linked segment : changes.get()) {
+            if (segment.fate() instanceof Fate.Dead || !segment.placement().names(presence.name())) {
+                unsettled.remove(segment.id());
+            } else {
+                unsettled.put(segment.id(), segment);
+            }
+        }
     }
 
     private void report(int lacking, int unended, int stranded) {

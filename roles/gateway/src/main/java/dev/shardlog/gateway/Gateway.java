@@ -86,7 +86,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add("DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
 
         routes.add("GET /_log/routes", shards::routes);
-        routes.add("GET /_log/shards", shards::list, "tails", "shards");
+        routes.add("GET /_log/shards", shards::list, "tails", "shards", "segments");
         routes.addWithBody("POST /_log/switch", switches::order, "dry_run");
         routes.add("GET /_log/switch", plans::list);
         routes.addWithBody("POST /_log/switch/_pause", plans.steering(Command.Steer.Turn.PAUSE));

@@ -36,13 +36,14 @@ final class ShardEndpoints {
 
     CompletableFuture<Reply> list(ApiCall call) {
         boolean withTails = call.flag("tails", true);
+        long newest = call.number("segments", 0, Long.MAX_VALUE);
         String listed = call.query().get("shards");
         return surveyor.synced().thenCompose(state -> {
             List<Integer> chosen = listed == null
                     ? Surveyor.allShards(state)
                     : ShardSet.parse(listed, state.shards().size());
             return surveyor.tails(state, withTails ? chosen : List.of())
-                    .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, chosen, tails))));
+                    .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, chosen, tails, newest))));
         });
     }
 
@@ -51,7 +52,7 @@ final class ShardEndpoints {
         return shard.settledOn(shard.desired()) && shard.target().equals(shard.desired());
     }
 
-    private static ShardList view(ClusterState state, List<Integer> chosen, Map<Integer, Long> tails) {
+    private static ShardList view(ClusterState state, List<Integer> chosen, Map<Integer, Long> tails, long newest) {
         List<ShardView> shards = chosen.stream()
                 .map(state::shard)
                 .map(shard -> new ShardView(
@@ -64,6 +65,7 @@ final class ShardEndpoints {
                         shard.chain().head(),
                         tails.get(shard.number()),
                         shard.chain().segments().stream()
+                                .skip(Math.max(0, shard.chain().segments().size() - newest))
                                 .map(ShardEndpoints::view)
                                 .toList()))
                 .toList();

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 class ShardsTest {
     @AutoClose
@@ -31,6 +32,16 @@ class ShardsTest {
 
     private void assertNothingWasOrdered() {
         assertThat(served.api.chains().join().orderVersion()).isZero();
+    }
+
+    @Test
+    void aPollCanLeaveOutOldSegments() {
+        served.change(cluster -> cluster.cut(0, "objects"));
+        assertThat(served.api.whereabouts().join().shards())
+                .allMatch(shard -> shard.segments().isEmpty());
+        JsonNode newest =
+                served.api.call("GET", "/_log/shards?shards=0&segments=1", "").join();
+        assertThat(newest.at("/shards/0/segments").findValuesAsString("id")).containsExactly("0-1-1");
     }
 
     @Test

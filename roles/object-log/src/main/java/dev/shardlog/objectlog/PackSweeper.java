@@ -82,9 +82,8 @@ final class PackSweeper {
         return store.list(Keys.packs(oldest.shard()), "")
                 .thenCompose(page -> {
                     NavigableSet<SegmentId> linked = new TreeSet<>();
-                    registry.segments().stream()
+                    registry.segments(oldest.shard()).stream()
                             .map(Registry.Linked::id)
-                            .filter(id -> id.shard() == oldest.shard())
                             .forEach(linked::add);
                     List<String> dead = new ArrayList<>();
                     for (Keys.Pack pack : packs(page)) {

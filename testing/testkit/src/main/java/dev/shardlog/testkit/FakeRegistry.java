@@ -177,10 +177,23 @@ public final class FakeRegistry {
         }
 
         @Override
-        public List<Linked> segments() {
+        public List<Linked> segments(int shard) {
             return seen.segments().values().stream()
+                    .filter(segment -> segment.id().shard() == shard)
                     .filter(segment -> !(segment.fate() instanceof Fate.Dead))
                     .toList();
+        }
+
+        @Override
+        public Supplier<List<Linked>> follow() {
+            Map<SegmentId, Linked> told = new TreeMap<>();
+            return () -> {
+                List<Linked> changes = seen.segments().values().stream()
+                        .filter(segment -> !segment.equals(told.get(segment.id())))
+                        .toList();
+                changes.forEach(segment -> told.put(segment.id(), segment));
+                return changes;
+            };
         }
 
         @Override

@@ -112,7 +112,7 @@ final class Progress {
     }
 
     void followRollback(PlanView plan) throws InterruptedException {
-        List<ShardView> now = patiently(api::chains, STANDS).shards();
+        List<ShardView> now = patiently(api::whereabouts, STANDS).shards();
         Map<Integer, String> goals = new TreeMap<>();
         plan.from()
                 .forEach((origin, list) -> ShardSet.parse(list, now.size()).forEach(shard -> goals.put(shard, origin)));
@@ -128,7 +128,7 @@ final class Progress {
     private void settle(Map<Integer, String> goals) throws InterruptedException {
         shards = goals.size();
         while (true) {
-            List<ShardView> now = patiently(api::chains, STANDS).shards();
+            List<ShardView> now = patiently(api::whereabouts, STANDS).shards();
             List<Integer> replaced = goals.keySet().stream()
                     .filter(shard -> !now.get(shard).desired().equals(goals.get(shard)))
                     .toList();

@@ -53,8 +53,8 @@ public final class BlockStore {
     /** Opens whatever the folder holds. Only {@code dead} ever causes a block to be deleted. */
     public static CompletableFuture<BlockStore> open(
             Loop loop, Disk disk, StoreTuning tuning, Predicate<SegmentId> dead) {
-        return loop.worker("startup")
-                .run(() -> new Folder(new Startup(disk, tuning.ioBytes()).load(), disk.freeBytes()))
+        return Startup.load(loop, disk, tuning.ioBytes())
+                .thenCompose(files -> loop.worker("startup-space").run(() -> new Folder(files, disk.freeBytes())))
                 .thenApply(folder -> new BlockStore(loop, disk, tuning, dead, folder));
     }
 
@@ -95,17 +95,18 @@ public final class BlockStore {
         return catalog.missingBelow(segment, length);
     }
 
+    /** Rises whenever offsets that were held are lost to damage. Nothing else takes any from a living segment. */
+    public long lossesToDamage() {
+        return catalog.lossesToDamage();
+    }
+
     public boolean isFull() {
         return space.isFull();
     }
 
     public Map<String, Long> figures() {
         Map<String, Long> figures = new TreeMap<>();
-        figures.put(
-                "stored_bytes",
-                catalog.files().values().stream()
-                        .mapToLong(file -> file.sizeBytes)
-                        .sum());
+        figures.put("stored_bytes", catalog.sum(file -> file.sizeBytes));
         figures.put("free_bytes", space.usableBytes());
         figures.put("journal_commits", journal.commits());
         figures.put("damaged_files_found", catalog.damageFound());

@@ -4,19 +4,25 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Which synced blocks lie in which files. It keeps an entry for each extent, and nothing for each block. */
 final class Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+    /** Bounds the work of one round of {@link #dropSegments} that frees nothing. */
+    private static final int LIVING_PER_ROUND = 512;
 
     /** What is held of one segment. */
     private static final class Holding {
@@ -32,7 +38,9 @@ final class Catalog {
     private final Loop loop;
     private final NavigableMap<Long, DataFile> files = new TreeMap<>();
     private final Map<SegmentId, Holding> holdings = new LinkedHashMap<>();
+    private final Deque<SegmentId> turns = new ArrayDeque<>();
     private long damageFound;
+    private long lossesToDamage;
 
     Catalog(Loop loop) {
         this.loop = loop;
@@ -58,7 +66,13 @@ final class Catalog {
 
     void add(Extent extent) {
         file(extent.file).extents.add(extent);
-        holdings.computeIfAbsent(extent.segment, id -> new Holding()).extents.add(extent);
+        Holding holding = holdings.get(extent.segment);
+        if (holding == null) {
+            holding = new Holding();
+            holdings.put(extent.segment, holding);
+            turns.addLast(extent.segment);
+        }
+        holding.extents.add(extent);
     }
 
     /** Forgets a file's extents, once all that is left of them lies in another file. */
@@ -68,19 +82,27 @@ final class Catalog {
         file.extents.clear();
     }
 
+    /** Segments take turns, so a round costs the same however many are held. */
     void dropSegments(Predicate<SegmentId> dead) {
-        holdings.entrySet().removeIf(entry -> {
-            if (!dead.test(entry.getKey())) {
-                return false;
+        int living = 0;
+        for (int left = turns.size(); left > 0 && living < LIVING_PER_ROUND; left--) {
+            SegmentId segment = turns.remove();
+            if (!dead.test(segment)) {
+                turns.add(segment);
+                living++;
+                continue;
             }
-            for (Extent extent : entry.getValue().extents) {
+            for (Extent extent : requireNonNull(holdings.remove(segment)).extents) {
                 DataFile file = file(extent.file);
                 file.extents.remove(extent);
                 file.deadBytes += extent.blockBytes;
                 file.shrunkNs = loop.nowNs();
             }
-            return true;
-        });
+        }
+    }
+
+    long sum(ToLongFunction<DataFile> figure) {
+        return files.values().stream().mapToLong(figure).sum();
     }
 
     void markDamaged(DataFile file) {
@@ -100,12 +122,17 @@ final class Catalog {
         if (holding != null) {
             holding.damaged = holding.damaged.plus(damage.offsets());
             holding.wholeBelow = 0;
+            lossesToDamage++;
             for (Extent extent : holding.extents) {
                 if (extent.file == seen.file && extent.from == seen.from) {
                     extent.damaged = extent.damaged.plus(damage.offsets());
                 }
             }
         }
+    }
+
+    long lossesToDamage() {
+        return lossesToDamage;
     }
 
     long damageFound() {
@@ -119,7 +146,13 @@ final class Catalog {
 
     Ranges held(SegmentId segment) {
         return new Ranges(extents(segment).stream()
-                .flatMap(extent -> extent.intact().spans().stream())
+                .<Ranges.Span>mapMulti((extent, spans) -> {
+                    if (extent.damaged.isEmpty()) {
+                        spans.accept(new Ranges.Span(extent.from, extent.to));
+                    } else {
+                        extent.intact().spans().forEach(spans);
+                    }
+                })
                 .toList());
     }
 

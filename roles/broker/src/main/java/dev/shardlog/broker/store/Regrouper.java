@@ -6,24 +6,40 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Rewrites closed files, one at a time, with the living blocks in segment order. That frees the space of dead segments
+ * Rewrites closed files with the living blocks in segment order. That frees the space of dead segments
  * that a laggard's would otherwise pin, makes old data cheap to read, and leaves damage behind. Data that is trimmed
  * soon after it was written is never copied.
+ *
+ * <p>Journal files that have aged are merged, several into one. That copies no more, and divides the files, the extents
+ * in memory and the reads at start-up that a long history costs.
  */
 final class Regrouper {
     private static final int STEP_BYTES = 16 << 20;
 
     /** How many times as long as a step took it then rests, which leaves the disk to appends when it is busy. */
     private static final int REST_FACTOR = 2;
+
+    /**
+     * Dead blocks may take one part in this many of the files before any is rewritten for them. The oldest files of a
+     * long history die segment by segment over minutes, and would be copied several times just before their end.
+     */
+    private static final int TOLERATED_WASTE = 32;
+
+    private static final int MAX_MERGED_FILES = 8;
+
+    /** Positions in a file fit 31 bits, with room for the run lists. */
+    private static final long MAX_MERGED_BYTES = 1100L << 20;
 
     private final Loop loop;
     private final Disk disk;
@@ -47,58 +63,125 @@ final class Regrouper {
     }
 
     void tend() {
-        if (!busy) {
-            catalog.files().values().stream()
-                    .filter(this::isDue)
-                    .min(Comparator.comparing((DataFile file) -> !file.damaged)
-                            .thenComparingLong(file -> -file.deadBytes)
-                            .thenComparingLong(file -> file.bornNs))
-                    .ifPresent(this::rewrite);
+        if (busy) {
+            return;
         }
+        long deadBytes = catalog.sum(file -> file.extents.isEmpty() ? 0 : file.deadBytes);
+        boolean reclaims =
+                deadBytes >= Math.min(space.usableBytes(), catalog.sum(file -> file.framesEnd) / TOLERATED_WASTE);
+        catalog.files().values().stream()
+                .filter(file -> isDue(file, reclaims))
+                .min(Comparator.comparing((DataFile file) -> !file.damaged)
+                        .thenComparingLong(file -> -file.deadBytes)
+                        .thenComparingLong(file -> file.bornNs))
+                .ifPresent(file -> rewrite(isAged(file) && !file.damaged ? withNext(file) : List.of(file)));
     }
 
-    private boolean isDue(DataFile file) {
-        if (file.open || file.extents.isEmpty()) {
-            return false;
-        }
-        boolean aged = !file.grouped && !space.isFull() && loop.hasElapsed(file.bornNs, tuning.regroupAfter());
-        return file.damaged || aged || (loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful());
+    private boolean isDue(DataFile file, boolean reclaims) {
+        return isClosedAndLiving(file)
+                && (file.damaged
+                        || isAged(file)
+                        || (reclaims && loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful()));
     }
 
-    private void rewrite(DataFile source) {
+    private static boolean isClosedAndLiving(DataFile file) {
+        return !file.open && !file.extents.isEmpty();
+    }
+
+    private boolean isAged(DataFile file) {
+        return !file.grouped && !space.isFull() && loop.hasElapsed(file.bornNs, tuning.regroupAfter());
+    }
+
+    /** An aged file, and the oldest other journal files that fit with it, in a small part of the free space. */
+    private List<DataFile> withNext(DataFile aged) {
+        List<DataFile> merged = new ArrayList<>(List.of(aged));
+        long roomBytes = Math.min(MAX_MERGED_BYTES, space.usableBytes() / 4) - aged.framesEnd;
+        for (DataFile file : catalog.files().values().stream()
+                .filter(file -> !file.grouped && isClosedAndLiving(file) && file.id != aged.id)
+                .sorted(Comparator.comparingLong(file -> file.bornNs))
+                .limit(MAX_MERGED_FILES - 1)
+                .toList()) {
+            roomBytes -= file.framesEnd;
+            if (roomBytes >= 0) {
+                merged.add(file);
+            }
+        }
+        return merged;
+    }
+
+    private void rewrite(List<DataFile> sources) {
         busy = true;
-        source.pins++;
+        sources.forEach(source -> source.pins++);
         Copy copy = new Copy(
                 loop.random().nextLong(),
-                source.extents.stream()
+                sources.stream()
+                        .flatMap(source -> source.extents.stream())
                         .map(Extent::snapshot)
                         .sorted(Comparator.comparing((Extent extent) -> extent.segment)
                                 .thenComparingLong(extent -> extent.from))
                         .toList());
         loop.when(
-                copyAll(copy).thenCompose(copied -> worker.run(copy::finish)),
+                inSteps(new Preload(sources.size() > 1 ? sources : List.of())::step)
+                        .thenCompose(loaded -> inSteps(copy::step))
+                        .thenCompose(copied -> worker.run(copy::finish)),
                 sizeBytes -> {
                     copy.damage.forEach(catalog::markDamaged);
-                    catalog.empty(source);
                     space.grow(catalog.add(copy.index(), 0), sizeBytes);
-                    source.pins--;
-                    source.shrunkNs = loop.nowNs();
+                    // The journal takes spares one by one, so they are not all given up at once.
+                    long spareFromNs = loop.nowNs();
+                    for (DataFile source : sources) {
+                        catalog.empty(source);
+                        source.pins--;
+                        source.shrunkNs = spareFromNs;
+                        spareFromNs += tuning.settle().toNanos() / 2;
+                    }
                     busy = false;
                     tend();
                 },
                 diskFull -> {
-                    source.pins--;
+                    sources.forEach(source -> source.pins--);
                     loop.detach(worker.run(copy::discard)
                             .thenCompose(done -> loop.sleep(tuning.settle()))
                             .thenRun(() -> busy = false));
                 });
     }
 
-    private CompletableFuture<Done> copyAll(Copy copy) {
+    private CompletableFuture<Done> inSteps(Callable<Boolean> step) {
         long startNs = loop.nowNs();
-        return worker.run(copy::step)
+        return worker.run(step)
                 .thenCompose(more -> loop.sleep(Duration.ofNanos(REST_FACTOR * (loop.nowNs() - startNs)))
-                        .thenCompose(rested -> more ? copyAll(copy) : Done.now()));
+                        .thenCompose(rested -> more ? inSteps(step) : Done.now()));
+    }
+
+    /**
+     * Reads files into the page cache, in order. A step of a merge wants a block or so from each frame of each file,
+     * and from the disk that would be a million small reads.
+     */
+    private final class Preload {
+        private record Slice(long file, int from, int to) {}
+
+        private final Deque<Slice> left = new ArrayDeque<>();
+
+        Preload(List<DataFile> files) {
+            for (DataFile file : files) {
+                for (int from = 0; from < file.framesEnd; from += STEP_BYTES) {
+                    left.add(new Slice(file.id, from, Math.min(file.framesEnd, from + STEP_BYTES)));
+                }
+            }
+        }
+
+        boolean step() throws IOException {
+            Slice slice = left.poll();
+            if (slice != null) {
+                ByteBuffer buffer = ByteBuffer.allocate(tuning.ioBytes());
+                try (Disk.File file = disk.open(DataFile.nameOf(slice.file()))) {
+                    for (int at = slice.from(); at < slice.to(); at += buffer.capacity()) {
+                        file.read(at, buffer.clear());
+                    }
+                }
+            }
+            return !left.isEmpty();
+        }
     }
 
     /** The new file. Only the worker touches it until it is finished. */

@@ -90,7 +90,10 @@ final class Space {
     }
 
     private boolean isSpare(DataFile file) {
-        return file.isUnused() && !file.damaged && file.sizeBytes >= tuning.fileBytes() / 2;
+        return file.isUnused()
+                && !file.damaged
+                && file.sizeBytes >= tuning.fileBytes() / 2
+                && file.sizeBytes <= 2L * tuning.fileBytes();
     }
 
     private String forget(DataFile file) {

@@ -2,11 +2,15 @@ package dev.shardlog.broker.store;
 
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
 
 /** Learns what a folder holds. It reads only the summaries of closed files, and scans and closes the others. */
 final class Startup {
@@ -21,19 +25,35 @@ final class Startup {
 
     record Found(FileIndex index, long sizeBytes, State state) {}
 
+    /** A full disk has thousands of files, and each costs two small reads that the disk can overlap with others. */
+    private static final int LANES = 8;
+
     private final Disk disk;
     private final PageReader in;
     private final PageWriter out;
 
-    Startup(Disk disk, int ioBytes) {
+    private Startup(Disk disk, int ioBytes) {
         this.disk = disk;
         this.in = new PageReader(ioBytes);
         this.out = new PageWriter(ioBytes);
     }
 
-    List<Found> load() throws IOException {
+    static CompletableFuture<List<Found>> load(Loop loop, Disk disk, int ioBytes) {
+        return loop.worker("startup")
+                .run(disk::list)
+                .thenCompose(names -> Futures.all(IntStream.range(0, LANES)
+                        .mapToObj(lane -> {
+                            List<String> share =
+                                    names.subList(lane * names.size() / LANES, (lane + 1) * names.size() / LANES);
+                            return loop.worker("startup-" + lane).run(() -> new Startup(disk, ioBytes).load(share));
+                        })
+                        .toList()))
+                .thenApply(shares -> shares.stream().flatMap(List::stream).toList());
+    }
+
+    private List<Found> load(List<String> names) throws IOException {
         List<Found> found = new ArrayList<>();
-        for (String name : disk.list()) {
+        for (String name : names) {
             Matcher parts = DataFile.NAME.matcher(name);
             if (!parts.matches()) {
                 continue;
