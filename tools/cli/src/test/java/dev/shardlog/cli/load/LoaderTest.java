@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.api.Rejections;
+import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,11 +33,7 @@ class LoaderTest {
 
     private final List<String> rejections = new ArrayList<>();
 
-    private Loader loader(Stream<String> lines, Function<List<Write>, CompletableFuture<?>> append) throws IOException {
-        return checkingLoader(lines, writes -> append.apply(writes).thenApply(acks -> Rejections.NONE));
-    }
-
-    private Loader checkingLoader(Stream<String> lines, Function<List<Write>, CompletableFuture<Rejections>> append)
+    private Loader loader(Stream<String> lines, Function<List<Write>, CompletableFuture<Rejections>> append)
             throws IOException {
         Path file = Files.write(folder.resolve("f.jsonl"), lines.toList());
         return new Loader(append, "things", new DocumentFile(file, ReadOptions.DEFAULT), new Loader.Listener() {
@@ -59,7 +56,7 @@ class LoaderTest {
 
     @Test
     void namesTheLineOfARowThatTheIndexRefuses() throws IOException {
-        Loader.Progress done = checkingLoader(
+        Loader.Progress done = loader(
                         Stream.of("{\"id\":1}", "", "{", "{\"id\":2}"),
                         writes -> completedFuture(
                                 new Rejections(List.of(new Rejections.Rejection(1, "it does not fit")), 0)))
@@ -81,11 +78,11 @@ class LoaderTest {
                             .sum();
                     most.accumulateAndGet(unacknowledged.addAndGet(bytes), Math::max);
                     // The slowest log there can be: it answers only once the loader waits for it.
-                    return new CompletableFuture<Done>() {
+                    return new CompletableFuture<Rejections>() {
                         @Override
-                        public Done get(long timeout, TimeUnit unit) {
+                        public Rejections get(long timeout, TimeUnit unit) {
                             unacknowledged.addAndGet(-bytes);
-                            return Done.DONE;
+                            return Rejections.NONE;
                         }
                     };
                 })
@@ -102,11 +99,23 @@ class LoaderTest {
         Stream<String> lines = Stream.of("{\"id\":1}", "{\"id\":\"" + "x".repeat(513) + "\"}", "{\"id\":3}");
         Loader.Progress done = loader(lines, writes -> {
                     WriteRules.check(writes);
-                    return Done.now();
+                    return completedFuture(Rejections.NONE);
                 })
                 .run();
         assertThat(done).isEqualTo(new Loader.Progress(2, 1, 1));
         assertThat(rejections).containsExactly("2: an id must have 1 to 512 bytes, not 513");
+    }
+
+    @Test
+    void silentIndexersAreAskedOnceAndDoNotStopTheLoad() throws IOException {
+        AtomicLong asked = new AtomicLong();
+        CheckedAppend append = new CheckedAppend(
+                writes -> completedFuture(Collections.nCopies(writes.size(), new Ack(0, 0, 0))), acks -> {
+                    asked.incrementAndGet();
+                    return failedFuture(Failure.unknown("no answer"));
+                });
+        assertThat(loader(manyRows(), append).run()).isEqualTo(new Loader.Progress(ROWS, 0, 1));
+        assertThat(asked).hasValue(1);
     }
 
     @Test
