@@ -23,6 +23,9 @@ cluster was pinned to 12 cores of a shared machine with a load average of about 
 | One round, Lucene's counts | 32 ms | 107 ms | 5.6 |
 | **Two rounds, live counts** | 29 ms | 232 ms | 5.7 |
 
+A third run, of 60 s under Flight Recorder, had a p99 of 88 ms in its second half. The first round took 199 of the search lanes'
+1,296 samples there, and of about 3,700 in the indexers as a whole.
+
 **Choice.** A first round that sums live counts, only for searches that score text or are fuzzy. Summing alone, which is OpenSearch's
 `dfs_query_then_fetch`, would have left a third of the rankings depending on the history of updates.
 
