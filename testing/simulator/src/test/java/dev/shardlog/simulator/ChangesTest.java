@@ -86,7 +86,7 @@ class ChangesTest {
         scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
         for (int[] change : new int[][] {{1, 1}, {0, 2}, {2, 0}}) {
             List<String> dropped = scene.cluster.names(Role.METADATA).stream()
-                    .sorted(Comparator.comparing(name -> name.length()))
+                    .sorted(Comparator.comparingInt(String::length))
                     .limit(change[0])
                     .toList();
             scene.app.detach(scene.clients.order(seed % 2 == 0 ? OBJECTS : BROKERS, scene.clients.allShards()));
