@@ -27,7 +27,7 @@ final class Journal {
 
     private record Current(DataFile file, Disk.File handle, ExtentBuilder extents) {}
 
-    private record Opened(Disk.File handle, long sizeBytes) {}
+    private record Opened(long id, Disk.File handle, long sizeBytes) {}
 
     private final Loop loop;
     private final Disk disk;
@@ -41,6 +41,7 @@ final class Journal {
     private final Trigger commit;
     private final Deque<Entry> queue = new ArrayDeque<>();
     private @Nullable Current current;
+    private @Nullable CompletableFuture<Opened> successor;
     private long queuedBytes;
     private boolean busy;
     private long commits;
@@ -78,6 +79,9 @@ final class Journal {
     void tend() {
         if (current != null && !busy) {
             closeIfDue(current);
+        } else if (current == null && !busy && successor != null && successor.isDone()) {
+            // Once current, a successor that no append comes for is closed and freed like any file.
+            loop.detach(file());
         }
     }
 
@@ -139,18 +143,25 @@ final class Journal {
                     commits++;
                     file.framesEnd = next;
                     space.grow(file, Math.max(file.sizeBytes, next));
+                    if (successor == null && next >= tuning.fileBytes() / 2) {
+                        successor = openOn(closer, closeOut);
+                    }
                     return Done.DONE;
                 });
     }
 
-    /** Files are opened on demand, so an idle broker can free all of its space. */
+    /**
+     * The first file is opened on demand, so an idle broker can free all of its space. A successor is opened ahead,
+     * because syncing the folder waits for whatever else the file system is doing, and all brokers get there together.
+     */
     private CompletableFuture<Current> file() {
         if (current != null) {
             return completedFuture(current);
         }
-        long id = loop.random().nextLong();
-        String spare = space.takeSpare();
-        return committer.run(() -> open(id, spare)).thenApply(opened -> {
+        CompletableFuture<Opened> opening = successor == null ? openOn(committer, commitOut) : successor;
+        successor = null;
+        return opening.thenApply(opened -> {
+            long id = opened.id();
             DataFile file = catalog.add(new FileIndex(id, Frames.FIRST_AT, false, List.of()), opened.sizeBytes());
             file.open = true;
             current = new Current(file, opened.handle(), new ExtentBuilder(id, catalog::add));
@@ -158,7 +169,13 @@ final class Journal {
         });
     }
 
-    private Opened open(long id, @Nullable String spare) throws IOException {
+    private CompletableFuture<Opened> openOn(Worker worker, PageWriter out) {
+        long id = loop.random().nextLong();
+        String spare = space.takeSpare();
+        return worker.run(() -> open(out, id, spare));
+    }
+
+    private Opened open(PageWriter out, long id, @Nullable String spare) throws IOException {
         String name = DataFile.nameOf(id);
         if (spare != null) {
             disk.rename(spare, name);
@@ -166,13 +183,13 @@ final class Journal {
         Disk.File handle = disk.openDirect(name);
         try {
             disk.syncFolder();
-            FileIndex.begin(commitOut, handle, id);
+            FileIndex.begin(out, handle, id);
         } catch (Failure diskFull) {
             handle.close();
             disk.delete(name);
             throw diskFull;
         }
-        return new Opened(handle, handle.size());
+        return new Opened(id, handle, handle.size());
     }
 
     private void closeIfDue(Current closing) {

@@ -18,6 +18,7 @@ final class Space {
     private final Catalog catalog;
     private final StoreTuning tuning;
     private final Worker worker;
+    private long wantedNs;
     private long freeBytes;
     private boolean full;
     private boolean busy;
@@ -28,6 +29,7 @@ final class Space {
         this.catalog = catalog;
         this.tuning = tuning;
         this.worker = loop.worker("space");
+        this.wantedNs = loop.nowNs();
     }
 
     boolean isFull() {
@@ -57,6 +59,7 @@ final class Space {
     /** Hands over the name of the oldest spare, if there is one. */
     @Nullable
     String takeSpare() {
+        wantedNs = loop.nowNs();
         return catalog.files().values().stream()
                 .filter(this::isSpare)
                 .min(Comparator.comparingLong(file -> file.shrunkNs))
@@ -69,8 +72,7 @@ final class Space {
             return;
         }
         List<DataFile> unwanted = catalog.files().values().stream()
-                .filter(file ->
-                        isSpare(file) ? full || loop.hasElapsed(file.shrunkNs, tuning.settle()) : file.isUnused())
+                .filter(file -> isSpare(file) ? full || isStale(file) : file.isUnused())
                 .toList();
         List<String> names = unwanted.stream().map(this::forget).toList();
         busy = true;
@@ -87,6 +89,12 @@ final class Space {
                     measured(bytes);
                 },
                 failure -> busy = false);
+    }
+
+    /** Files die in bursts, so while the journal keeps asking for them, they wait longer. */
+    private boolean isStale(DataFile spare) {
+        boolean wanted = !loop.hasElapsed(wantedNs, tuning.settle());
+        return loop.hasElapsed(spare.shrunkNs, tuning.settle().multipliedBy(wanted ? 4 : 1));
     }
 
     private boolean isSpare(DataFile file) {
