@@ -31,6 +31,9 @@ public final class Router {
     /** Under load, entries gather for this long. A lone one leaves at once. */
     private static final Duration LINGER = Duration.ofMillis(1);
 
+    /** After a round of this many lanes, the next gathers twice as long, which spares the writers half the messages. */
+    private static final int BUSY_LANES = 64;
+
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
     private static final ProducerOptions NUMBERED = ProducerOptions.DEFAULT
@@ -218,6 +221,9 @@ public final class Router {
     }
 
     private void flush() {
+        if (scheduled.size() >= BUSY_LANES) {
+            flush.restFor(LINGER.multipliedBy(2));
+        }
         Map<Target, Call> filling = new LinkedHashMap<>();
         for (Window window : List.copyOf(windows.values())) {
             while (window.hasLanesToLetIn()) {

@@ -43,6 +43,11 @@ public final class Trigger {
         }
     }
 
+    /** Called from the task, makes the gap before the next run this long instead. */
+    public void restFor(Duration gap) {
+        earliestNs = loop.nowNs() + gap.toNanos();
+    }
+
     private void run() {
         delayed = null;
         armed = false;

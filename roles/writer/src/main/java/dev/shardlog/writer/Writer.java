@@ -46,6 +46,11 @@ public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
     private static final Duration TICK = Duration.ofMillis(50);
 
+    /** A block costs about as much as a write. So when this many shards flush together, the next round gathers longer. */
+    private static final int BUSY_SHARDS = 16;
+
+    private static final int BUSY_GAP_FACTOR = 4;
+
     private final Loop loop;
     private final Metadata metadata;
     private final Presence presence;
@@ -201,6 +206,9 @@ public final class Writer {
     }
 
     private void flush() {
+        if (staged.size() >= BUSY_SHARDS) {
+            flush.restFor(tuning.flushGap().multipliedBy(BUSY_GAP_FACTOR));
+        }
         staged.forEach(ShardLog::flush);
         staged.clear();
     }
