@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * before that falls due, sleeps until then, and hands it over without waiting for the cluster.
  */
 public final class Generator {
-    private static final double WRITES_PER_S_PER_LANE = 150_000;
+    private static final double WRITES_PER_S_PER_LANE = 100_000;
     private static final int PRELOAD_BATCH_WRITES = 500;
     private static final int PRELOAD_BATCHES_IN_FLIGHT = 16;
 

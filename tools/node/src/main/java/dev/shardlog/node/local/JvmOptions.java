@@ -16,7 +16,7 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
-    private static final long USUAL_MIB_PER_WEIGHT = 384;
+    private static final long USUAL_MIB_PER_WEIGHT = 320;
 
     static JvmOptions ofThisMachine() {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -83,7 +83,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
             case METADATA, COORDINATOR -> 1;
             case BROKER, OBJECT_STORE -> 2;
             case WRITER -> 4;
-            case OBJECT_LOG, INDEXER -> 5;
+            case OBJECT_LOG -> 5;
+            case INDEXER -> 6;
         };
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.node.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.node.NodeMain;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -47,6 +48,10 @@ final class NodeProcesses {
     long start(Manifest.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
         List<String> command = new ArrayList<>(attach && cluster.allowFaults() ? YIELD : List.of(DETACH));
+        if (node.role() == Role.INDEXER) {
+            // Refreshes come in bursts that fill every core, and acknowledgements should not queue behind them.
+            command.addAll(List.of("nice", "-n", "5"));
+        }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvm.of(node.role(), cluster));
         command.add("-D" + NodeMain.ATTACHED + "=" + attach);
