@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Takeover {
     private static final int REPLAY_BYTES = 4 << 20;
 
+    /** Usually all there is to replay, and a backend may serve a small read ahead of bulk ones. */
+    private static final int FIRST_REPLAY_BYTES = 256 << 10;
+
     /** Where the last owner stopped. Nothing in it may be shown to a client until the first link has committed. */
     public static final class Inheritance {
         final @Nullable Segment last;
@@ -68,7 +71,7 @@ public final class Takeover {
         return newestCheckpoint(source.get(), end).thenCompose(batch -> {
             ProducerTable producers = ProducerTable.restore(tuning, batch.checkpoint());
             Inheritance found = new Inheritance(last, length, producers, batch.timestamp());
-            return replay(found, source.get(), ProducerTable.asOf(batch.checkpoint()), end);
+            return replay(found, source.get(), ProducerTable.asOf(batch.checkpoint()), end, FIRST_REPLAY_BYTES);
         });
     }
 
@@ -92,11 +95,12 @@ public final class Takeover {
         return reader.read(segment, position, end, 1).thenApply(List::getFirst);
     }
 
-    private CompletableFuture<Inheritance> replay(Inheritance found, Segment segment, long from, long end) {
+    private CompletableFuture<Inheritance> replay(
+            Inheritance found, Segment segment, long from, long end, int maxBytes) {
         if (from == end) {
             return completedFuture(found);
         }
-        return reader.read(segment, from, end, REPLAY_BYTES).thenCompose(batches -> {
+        return reader.read(segment, from, end, maxBytes).thenCompose(batches -> {
             require(batches.getFirst().position() == from, "a checkpoint lies at the edge of a batch");
             for (Batch batch : batches) {
                 long position = batch.position();
@@ -106,7 +110,7 @@ public final class Takeover {
                 }
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());
             }
-            return replay(found, segment, batches.getLast().next(), end);
+            return replay(found, segment, batches.getLast().next(), end, REPLAY_BYTES);
         });
     }
 }

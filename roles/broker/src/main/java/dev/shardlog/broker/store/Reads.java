@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads on workers of their own. Reads that wait together are gathered together. */
 final class Reads {
-    private static final int LANES = 4;
+    private static final int LANES = 5;
+
+    /** A takeover makes several reads this small in a row while writes wait. They go first, and one lane is kept for them. */
+    private static final int SMALL_READ_BYTES = 256 << 10;
+
     private static final int MAX_WAITING = 4096;
     private static final int MAX_READ_BYTES = 4 << 20;
     private static final int BATCH_BYTES = 8 << 20;
@@ -36,6 +40,7 @@ final class Reads {
     private final Catalog catalog;
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Deque<Read> waiting = new ArrayDeque<>();
+    private final Deque<Read> waitingSmall = new ArrayDeque<>();
     private final Trigger dispatch;
 
     Reads(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
@@ -48,23 +53,28 @@ final class Reads {
     }
 
     CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes) {
-        if (waiting.size() >= MAX_WAITING) {
+        if (waiting.size() + waitingSmall.size() >= MAX_WAITING) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many reads are waiting"));
         }
         Read read =
                 new Read(segment, offset, limit, Math.clamp(maxBytes, 1, MAX_READ_BYTES), new CompletableFuture<>());
-        waiting.add(read);
+        (maxBytes <= SMALL_READ_BYTES ? waitingSmall : waiting).add(read);
         dispatch.request();
         return read.answer();
     }
 
     private void dispatch() {
-        while (!idle.isEmpty() && !waiting.isEmpty()) {
+        dispatch(waitingSmall, 0);
+        dispatch(waiting, 1);
+    }
+
+    private void dispatch(Deque<Read> queue, int lanesToSpare) {
+        while (idle.size() > lanesToSpare && !queue.isEmpty()) {
             List<Read> reads = new ArrayList<>();
             List<Gather.Job> jobs = new ArrayList<>();
-            int share = Math.ceilDiv(waiting.size(), idle.size());
-            for (int bytes = 0; !waiting.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
-                Read read = waiting.remove();
+            int share = Math.ceilDiv(queue.size(), idle.size() - lanesToSpare);
+            for (int bytes = 0; !queue.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
+                Read read = queue.remove();
                 reads.add(read);
                 jobs.add(plan(read));
                 bytes += read.maxBytes();

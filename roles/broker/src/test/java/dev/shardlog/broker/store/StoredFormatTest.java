@@ -165,7 +165,10 @@ class StoredFormatTest {
         bench.restart();
         bench.write(blocks(List.of(100_000)));
         bench.world.runFor(Duration.ofMillis(100));
-        bench.overwrite(bench.disk.list().getFirst(), Frames.FIRST_AT, new byte[50_000]);
+        // The other file is the journal's next, which is still empty.
+        for (String name : bench.disk.list()) {
+            bench.overwrite(name, Frames.FIRST_AT, new byte[50_000]);
+        }
 
         bench.restart();
         assertThat(bench.store.held(new SegmentId(0, 2, 5)).isEmpty()).isFalse();
