@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 final class Steering {
     private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(1);
 
+    /** Shards roll up to a quarter early, by group. All at once would delay writes; one by one would cost many commits. */
+    private static final int ROLL_GROUPS = 7;
+
     /** Keeps a backend that breaks every new segment from filling the chain with empty ones. */
     private static final Duration MIN_AGE_WHEN_BROKEN = Duration.ofMillis(200);
 
@@ -83,6 +86,7 @@ final class Steering {
                 metadata.state().settings().retentionMillis() / 2,
                 tuning.minSegmentAge().toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
+        ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
         return log.tail() > log.segment().start()
                 && (log.segmentBytes() >= tuning.segmentBytes()
                         || log.isSegmentFull()

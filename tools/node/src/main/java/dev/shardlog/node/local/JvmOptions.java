@@ -67,6 +67,8 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                         "-XX:ParallelGCThreads=4",
                         "-XX:MaxNewSize=" + usualMib / 2 + "m",
                         "-XX:NewSize=" + usualMib / 4 + "m",
+                        // Below half a region, a message of a megabyte or so is an ordinary allocation.
+                        "-XX:G1HeapRegionSize=4m",
                         "-XX:MaxTenuringThreshold=1");
     }
 
