@@ -18,6 +18,11 @@ final class Replicas {
     /** Enough to keep several cores indexing, and few enough that a search visits few Lucene segments. */
     private static final int PARTITIONS_PER_SET = 4;
 
+    /** Past this many sets, indexers are small and every search pays for each partition. Two still let the fleet double. */
+    private static final int MANY_SETS = 8;
+
+    private static final int PARTITIONS_PER_SET_OF_MANY = 2;
+
     private Replicas() {}
 
     /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */
@@ -34,7 +39,8 @@ final class Replicas {
                     .add(shard);
         }
         bySet.forEach((set, shards) -> {
-            int count = Math.min(PARTITIONS_PER_SET, shards.size());
+            int count =
+                    Math.min(bySet.size() > MANY_SETS ? PARTITIONS_PER_SET_OF_MANY : PARTITIONS_PER_SET, shards.size());
             for (int part = 0; part < count; part++) {
                 place(draft, shards.subList(part * shards.size() / count, (part + 1) * shards.size() / count), set);
             }

@@ -24,6 +24,14 @@ final class Replicas {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final long LEAST_HEDGE_NS = Duration.ofMillis(25).toNanos();
     private static final long MOST_HEDGE_NS = Duration.ofMillis(500).toNanos();
+    /**
+     * Replicas that are slow because they are busy must not get every request twice, or they never recover. So only one
+     * request in this many is repeated early, after a burst that covers the moment when a replica stops.
+     */
+    private static final int REQUESTS_PER_HEDGE = 10;
+
+    private static final int HEDGE_BURST = 32;
+    private static final Duration LATE_HEDGE = Duration.ofSeconds(1);
     private static final Duration SHUN = Duration.ofSeconds(1);
 
     /** Makes the request; {@code again} is true once this replica has refused it and the others have been asked. */
@@ -35,6 +43,9 @@ final class Replicas {
     private final Network network;
     private final Metadata metadata;
     private final Map<String, Long> failedAtNs = new HashMap<>();
+    /** By the replica asked first: how many requests must still pass to pay for its hedges. */
+    private final Map<String, Integer> hedgeDebts = new HashMap<>();
+
     private long usualNs;
 
     Replicas(Loop loop, Network network, Metadata metadata) {
@@ -54,6 +65,7 @@ final class Replicas {
         Map<String, Boolean> doubts = new HashMap<>();
         order.forEach(name -> doubts.put(name, isDoubtful(name)));
         order.sort(Comparator.comparing(doubts::get));
+        hedgeDebts.computeIfPresent(order.getFirst(), (name, debt) -> debt == 1 ? null : debt - 1);
         Race<R> race = new Race<>(order, question);
         race.askNext();
         return race.result;
@@ -97,8 +109,17 @@ final class Replicas {
                 String indexer = order.get(asked++);
                 // The delay follows the usual time, so that a cluster that is merely busy does not get all work twice.
                 hedge = loop.schedule(
-                        Duration.ofNanos(Math.clamp(3 * usualNs, LEAST_HEDGE_NS, MOST_HEDGE_NS)), this::askNext);
+                        Duration.ofNanos(Math.clamp(3 * usualNs, LEAST_HEDGE_NS, MOST_HEDGE_NS)), this::hedge);
                 ask(indexer, false);
+            }
+        }
+
+        private void hedge() {
+            if (hedgeDebts.getOrDefault(order.getFirst(), 0) < HEDGE_BURST * REQUESTS_PER_HEDGE) {
+                hedgeDebts.merge(order.getFirst(), REQUESTS_PER_HEDGE, Integer::sum);
+                askNext();
+            } else {
+                hedge = loop.schedule(LATE_HEDGE, this::askNext);
             }
         }
 

@@ -32,6 +32,9 @@ final class Snapshots {
     private static final long MOST_STRETCHED_MILLIS = 18_000;
 
     private static final long EASY_BYTES_PER_MILLI = 4_000;
+    /** After this long without writes, all partitions may well get their next ones together. */
+    private static final Duration PAUSE = Duration.ofSeconds(3);
+
     private static final double LEAST_SHARE_OF_PERIOD = 0.8;
     private static final int STAND_BY_PERIODS = 4;
     /** Gives a download of the snapshot before some time to finish. One that is too slow starts on the new one. */
@@ -46,6 +49,7 @@ final class Snapshots {
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
+    private long usefulNs;
     private long committedNs;
     private long lastUploadBytes;
 
@@ -65,6 +69,7 @@ final class Snapshots {
                 .toList()
                 .indexOf(partition.id());
         this.committedNs = loop.nowNs();
+        this.usefulNs = loop.nowNs() - PAUSE.toNanos();
     }
 
     void tick(Replica replica) {
@@ -76,6 +81,12 @@ final class Snapshots {
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
         boolean useful = isDamaged() || !Arrays.equals(replica.searchable(), covered);
+        if (useful) {
+            if (loop.hasElapsed(usefulNs, PAUSE)) {
+                shareOfPeriod = loop.random().nextDouble();
+            }
+            usefulNs = loop.nowNs();
+        }
         if (!useful || !Positions.reach(replica.searchable(), covered)) {
             waitingSinceNs = loop.nowNs();
         } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
@@ -86,7 +97,7 @@ final class Snapshots {
     private void noteNewSnapshot(ClusterState state) {
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
-        shareOfPeriod = loop.random().nextDouble(current == null ? 0 : LEAST_SHARE_OF_PERIOD, 1);
+        shareOfPeriod = loop.random().nextDouble(LEAST_SHARE_OF_PERIOD, 1);
         waitingSinceNs = loop.nowNs();
         if (current != null && current.uploader().equals(around.name())) {
             Snapshot kept = current;
