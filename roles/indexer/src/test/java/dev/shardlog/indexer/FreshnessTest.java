@@ -11,6 +11,7 @@ import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,24 @@ class FreshnessTest {
         rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
         rig.refresh("shop");
         rig.world.runFor(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void replicasThatAreBothSlowDoNotGetEverySearchTwice() {
+        Wires.Rule asked = rig.world
+                .wires()
+                .hold(message ->
+                        message.from().equals("gateway") && message.to().startsWith("indexer"));
+        List<CompletableFuture<Reply>> counts = Stream.generate(
+                        () -> rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]))
+                .limit(400)
+                .toList();
+        rig.world.runFor(Duration.ofMillis(800));
+        assertThat(asked.hits()).isBetween(401, 500);
+        asked.lift();
+        assertThat(counts)
+                .allSatisfy(count ->
+                        assertThat(rig.await(count).get("count").intValue()).isOne());
     }
 
     @Test
