@@ -20,15 +20,5 @@
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.shardlog</groupId>
-      <artifactId>shardlog-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>net.jqwik</groupId>
-      <artifactId>jqwik</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
