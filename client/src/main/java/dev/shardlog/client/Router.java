@@ -182,7 +182,7 @@ public final class Router {
                     part -> flow.lane(loop, this, part.entry.shard()).addNumbered(part, producer, sequence));
             Loop.Timer timer = loop.schedule(
                     patience, () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
-            loop.when(submission.result, acks -> timer.cancel(), failure -> timer.cancel());
+            loop.after(submission.result, timer::cancel);
         });
         return submission.result;
     }

@@ -207,10 +207,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             int endpoint = each;
             if (!probing[endpoint] && steering.isInDoubt(endpoint, loop.nowNs())) {
                 probing[endpoint] = true;
-                loop.when(
-                        call(endpoint, this::headBucket),
-                        answered -> probing[endpoint] = false,
-                        failure -> probing[endpoint] = false);
+                loop.after(call(endpoint, this::headBucket), () -> probing[endpoint] = false);
             }
         }
     }

@@ -77,7 +77,7 @@ public final class Membership implements Presence {
             renew();
         } else if (!joining) {
             joining = true;
-            loop.when(metadata.sync().thenCompose(this::join), state -> joinEnded(), failure -> joinEnded());
+            loop.after(metadata.sync().thenCompose(this::join), this::joinEnded);
         }
     }
 
@@ -96,8 +96,7 @@ public final class Membership implements Presence {
     private void beat() {
         Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
         if (listed) {
-            loop.when(
-                    metadata.heartbeat(name(), incarnation(), condition), state -> again.run(), failure -> again.run());
+            loop.after(metadata.heartbeat(name(), incarnation(), condition), again);
         } else {
             again.run();
         }

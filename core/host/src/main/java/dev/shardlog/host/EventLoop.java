@@ -1,6 +1,5 @@
 package dev.shardlog.host;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -106,7 +105,7 @@ public final class EventLoop implements Loop, AutoCloseable {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 CompletableFuture<T> result = new CompletableFuture<>();
-                executor.execute(() -> guard(() -> work(task, result)));
+                executor.execute(() -> guard(() -> Worker.perform(EventLoop.this, task, result)));
                 return result;
             }
         };
@@ -157,17 +156,6 @@ public final class EventLoop implements Loop, AutoCloseable {
         try {
             task.run();
         } catch (Throwable fatal) {
-            fail(fatal);
-        }
-    }
-
-    private <T> void work(Callable<T> task, CompletableFuture<T> result) {
-        try {
-            T value = task.call();
-            execute(() -> result.complete(value));
-        } catch (Failure expected) {
-            execute(() -> result.completeExceptionally(expected));
-        } catch (Exception fatal) {
             fail(fatal);
         }
     }

@@ -53,8 +53,7 @@ public final class Block {
         Bytes.putInt(array, NUMBER_AT, segment.number());
         Bytes.putLong(array, OFFSET_AT, offset);
         Bytes.putInt(array, SPAN_AT, span);
-        Bytes.putInt(array, 0, Bytes.crc32c(array, SIZE_AT, array.length - SIZE_AT));
-        return new Block(array, 0);
+        return new Block(Bytes.stamp(array), 0);
     }
 
     public static Block of(SegmentId segment, long offset, int span, byte[] payload) {
@@ -72,7 +71,7 @@ public final class Block {
         boolean whole = size >= HEADER_BYTES
                 && size <= limit - at
                 && array[at + VERSION_AT] == VERSION
-                && Bytes.getInt(array, at) == Bytes.crc32c(array, at + SIZE_AT, size - SIZE_AT);
+                && Bytes.isIntact(array, at, size);
         return whole ? new Block(array, at) : null;
     }
 

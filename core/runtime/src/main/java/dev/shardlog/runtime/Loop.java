@@ -70,6 +70,11 @@ public interface Loop extends Executor {
         });
     }
 
+    /** Ends a chain with the same step after its result and after its {@link Failure}. */
+    default void after(CompletableFuture<?> future, Runnable next) {
+        when(future, value -> next.run(), failure -> next.run());
+    }
+
     /** Ends a chain whose result and {@link Failure} do not matter, because a later round repeats it. */
     default void detach(CompletableFuture<?> future) {
         when(future, value -> {}, failure -> {});

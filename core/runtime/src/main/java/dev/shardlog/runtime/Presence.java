@@ -1,5 +1,7 @@
 package dev.shardlog.runtime;
 
+import java.util.function.Consumer;
+
 /** This node as the rest of the cluster knows it. */
 public interface Presence {
     String name();
@@ -12,4 +14,29 @@ public interface Presence {
 
     /** Sets what the following heartbeats say. */
     void report(Condition condition);
+
+    /** The same node, except that its reports go to {@code reports}, which may change them and pass them on. */
+    default Presence reportingTo(Consumer<Condition> reports) {
+        return new Presence() {
+            @Override
+            public String name() {
+                return Presence.this.name();
+            }
+
+            @Override
+            public long incarnation() {
+                return Presence.this.incarnation();
+            }
+
+            @Override
+            public void renew() {
+                Presence.this.renew();
+            }
+
+            @Override
+            public void report(Condition condition) {
+                reports.accept(condition);
+            }
+        };
+    }
 }

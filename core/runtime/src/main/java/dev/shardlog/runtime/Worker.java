@@ -7,4 +7,16 @@ import java.util.concurrent.CompletableFuture;
 public interface Worker {
     /** Completes on the loop. An exception that is no {@link Failure}, such as a failed fsync, stops the node. */
     <T> CompletableFuture<T> run(Callable<T> task);
+
+    /** For implementations: runs a task on the calling thread, and ends it as {@link #run} promises. */
+    static <T> void perform(Loop loop, Callable<T> task, CompletableFuture<T> result) {
+        try {
+            T value = task.call();
+            loop.execute(() -> result.complete(value));
+        } catch (Failure expected) {
+            loop.execute(() -> result.completeExceptionally(expected));
+        } catch (Exception fatal) {
+            loop.fail(fatal);
+        }
+    }
 }

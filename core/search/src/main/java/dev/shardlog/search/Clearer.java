@@ -72,7 +72,7 @@ final class Clearer {
                             .exceptionally(Access::retryConflict))
                     .thenApply(finished -> Done.DONE);
             running.put(scope, attempt);
-            access.loop.when(attempt, done -> running.remove(scope), failure -> running.remove(scope));
+            access.loop.after(attempt, () -> running.remove(scope));
         }
         return attempt;
     }

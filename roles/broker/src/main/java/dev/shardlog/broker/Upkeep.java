@@ -155,10 +155,7 @@ final class Upkeep {
             Placements.withSpares(segment.id().shard(), left, registry.servers())
                     .ifPresent(to -> {
                         relocations++;
-                        loop.when(
-                                registry.relocate(segment.id(), segment.placement(), to),
-                                done -> relocations--,
-                                failure -> relocations--);
+                        loop.after(registry.relocate(segment.id(), segment.placement(), to), () -> relocations--);
                     });
         }
         return true;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -30,7 +31,7 @@ record IdempotencyKey(String sha256) {
         if (header.isEmpty() || header.length() > MAX_CHARS) {
             throw Failure.invalid("an " + HEADER + " must have 1 to " + MAX_CHARS + " characters");
         }
-        return new IdempotencyKey(HexFormat.of().formatHex(newDigest().digest(header.getBytes(UTF_8))));
+        return new IdempotencyKey(HexFormat.of().formatHex(Bytes.newSha256().digest(header.getBytes(UTF_8))));
     }
 
     long hash() {
@@ -39,7 +40,7 @@ record IdempotencyKey(String sha256) {
 
     /** It covers the indexes that aliases stand for, so a resend after a swap conflicts and is not logged twice. */
     Write claim(List<Item> items) {
-        MessageDigest digest = newDigest();
+        MessageDigest digest = Bytes.newSha256();
         for (Item item : items) {
             Action action = item.action;
             for (byte[] part : List.of(
@@ -55,13 +56,5 @@ record IdempotencyKey(String sha256) {
         }
         String doc = "{\"request\":\"" + HexFormat.of().formatHex(digest.digest()) + "\"}";
         return Write.of(Op.CLAIM, INDEX, sha256, doc.getBytes(UTF_8));
-    }
-
-    private static MessageDigest newDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (java.security.NoSuchAlgorithmException absent) {
-            throw new IllegalStateException("every JDK has SHA-256", absent);
-        }
     }
 }

@@ -103,8 +103,7 @@ final class Schema {
                 .put(id)
                 .put(document.source())
                 .array();
-        Bytes.putInt(bytes, 0, Bytes.crc32c(bytes, 4, bytes.length - 4));
-        return bytes;
+        return Bytes.stamp(bytes);
     }
 
     /** Each call allocates a buffer as large as the segment's largest document, so callers keep the result. */
@@ -116,7 +115,7 @@ final class Schema {
         BytesRef value = column.advanceExact(doc) ? column.binaryValue() : new BytesRef();
         byte[] bytes = value.bytes;
         int at = value.offset;
-        if (value.length < HEADER_BYTES || Bytes.getInt(bytes, at) != Bytes.crc32c(bytes, at + 4, value.length - 4)) {
+        if (value.length < HEADER_BYTES || !Bytes.isIntact(bytes, at, value.length)) {
             throw new CorruptIndexException("a document fails its checksum", STORED);
         }
         int idLength = Bytes.getInt(bytes, at + 20);

@@ -2,12 +2,12 @@ package dev.shardlog.indexer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.search.Document;
 import dev.shardlog.search.Messages;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,8 +35,8 @@ record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newe
     private static final int HASH_BITS = 256;
 
     /** Call once: it releases the view. */
-    Messages.Digest compute() throws IOException, NoSuchAlgorithmException {
-        Sum sum = new Sum(MessageDigest.getInstance("SHA-256"));
+    Messages.Digest compute() throws IOException {
+        Sum sum = new Sum(Bytes.newSha256());
         try {
             for (LeafReaderContext leaf : view.getIndexReader().leaves()) {
                 TermsEnum indexes = Terms.getTerms(leaf.reader(), Schema.INDEX).iterator();

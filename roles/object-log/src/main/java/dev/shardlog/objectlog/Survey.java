@@ -64,7 +64,7 @@ final class Survey {
                     result::complete,
                     result::completeExceptionally);
         };
-        loop.when(running, done -> loop.execute(begin), failure -> loop.execute(begin));
+        loop.after(running, () -> loop.execute(begin));
         return result;
     }
 

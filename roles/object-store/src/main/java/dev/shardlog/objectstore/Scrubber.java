@@ -39,7 +39,7 @@ final class Scrubber {
         }
         checked = next.getFirst().key();
         Runnable resume = () -> loop.schedule(timeFor(next.getFirst()), this::checkNext);
-        loop.when(shelf.verify(checked), sound -> resume.run(), damage -> resume.run());
+        loop.after(shelf.verify(checked), resume);
     }
 
     private void repairNext() {
@@ -51,7 +51,7 @@ final class Scrubber {
         }
         Entry entry = Objects.requireNonNull(shelf.get(key));
         Runnable resume = () -> loop.schedule(timeFor(entry), this::repairNext);
-        loop.when(replica.obtain(List.of(entry)), sound -> resume.run(), failure -> resume.run());
+        loop.after(replica.obtain(List.of(entry)), resume);
     }
 
     private Duration timeFor(Entry entry) {

@@ -219,28 +219,10 @@ public final class SimCluster {
 
     private Presence recorded(Presence presence) {
         conditions.put(presence.name(), Condition.STARTING);
-        return new Presence() {
-            @Override
-            public String name() {
-                return presence.name();
-            }
-
-            @Override
-            public long incarnation() {
-                return presence.incarnation();
-            }
-
-            @Override
-            public void renew() {
-                presence.renew();
-            }
-
-            @Override
-            public void report(Condition condition) {
-                conditions.put(name(), condition);
-                presence.report(condition);
-            }
-        };
+        return presence.reportingTo(condition -> {
+            conditions.put(presence.name(), condition);
+            presence.report(condition);
+        });
     }
 
     private void saw(ClusterState state) {

@@ -1,7 +1,6 @@
 package dev.shardlog.testkit;
 
 import dev.shardlog.runtime.Address;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
@@ -143,21 +142,10 @@ public final class SimNode implements Loop {
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 CompletableFuture<T> result = new CompletableFuture<>();
                 freeAtNs = Math.max(freeAtNs, nowNs()) + disk.drawDelayNs();
-                schedule(Duration.ofNanos(freeAtNs - nowNs()), () -> perform(task, result));
+                schedule(Duration.ofNanos(freeAtNs - nowNs()), () -> Worker.perform(SimNode.this, task, result));
                 return result;
             }
         };
-    }
-
-    private <T> void perform(Callable<T> task, CompletableFuture<T> result) {
-        try {
-            T value = task.call();
-            execute(() -> result.complete(value));
-        } catch (Failure expected) {
-            execute(() -> result.completeExceptionally(expected));
-        } catch (Exception fatal) {
-            fail(fatal);
-        }
     }
 
     /** Runs a task now as this process, unless it is dead or paused. */

@@ -4,6 +4,7 @@ import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +84,7 @@ public final class Wires {
         encodes = false;
     }
 
-    Object copy(Object value, java.lang.reflect.Type type) {
+    Object copy(Object value, Type type) {
         if (!encodes) {
             return value;
         }

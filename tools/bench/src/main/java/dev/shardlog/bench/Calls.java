@@ -37,7 +37,13 @@ public final class Calls {
 
     /** Repeats a call through passing failures, for as long as a cluster may take to recover. */
     public static <T> T insist(Supplier<CompletableFuture<T>> call) throws InterruptedException {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+        return insist(call, PATIENCE, PAUSE);
+    }
+
+    /** Throws the last passing failure once {@code patience} is used up. */
+    public static <T> T insist(Supplier<CompletableFuture<T>> call, Duration patience, Duration pause)
+            throws InterruptedException {
+        long deadlineNs = System.nanoTime() + patience.toNanos();
         while (true) {
             try {
                 return await(call.get());
@@ -45,7 +51,7 @@ public final class Calls {
                 if (!failure.isPassing() || System.nanoTime() - deadlineNs > 0) {
                     throw failure;
                 }
-                Thread.sleep(PAUSE);
+                Thread.sleep(pause);
             }
         }
     }

@@ -7,6 +7,8 @@ import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.ApiJson;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -130,8 +132,6 @@ public record Report(
         }
         return Math.abs(value) >= 1e5
                 ? Long.toString(Math.round(value))
-                : new java.math.BigDecimal(value, new java.math.MathContext(5))
-                        .stripTrailingZeros()
-                        .toPlainString();
+                : new BigDecimal(value, new MathContext(5)).stripTrailingZeros().toPlainString();
     }
 }

@@ -1,6 +1,6 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.bench.Calls;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,19 +15,10 @@ final class Patience {
 
     /** {@code consequence} tells the operator where things stand if the cluster stays silent. */
     static <T> T patiently(Supplier<CompletableFuture<T>> call, String consequence) throws InterruptedException {
-        long beganNs = System.nanoTime();
-        while (true) {
-            try {
-                return HttpApi.await(call.get());
-            } catch (Failure failure) {
-                if (!failure.isPassing()) {
-                    throw failure;
-                }
-                if (System.nanoTime() - beganNs > LIMIT.toNanos()) {
-                    throw Failure.unknown(failure.getMessage() + "; " + consequence);
-                }
-                Thread.sleep(PAUSE);
-            }
+        try {
+            return Calls.insist(call, LIMIT, PAUSE);
+        } catch (Failure failure) {
+            throw failure.isPassing() ? Failure.unknown(failure.getMessage() + "; " + consequence) : failure;
         }
     }
 }

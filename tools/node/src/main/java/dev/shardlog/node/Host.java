@@ -87,9 +87,9 @@ public final class Host {
                     config.apiUrl(),
                     0,
                     Liveness.UP);
-            presence = new MeteredPresence(
-                    loop,
+            presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self),
+                    loop,
                     node.credentials().tls());
         }
         return presence;

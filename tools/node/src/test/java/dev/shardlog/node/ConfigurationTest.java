@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigurationTest {
-    private final Blueprint blueprint = Blueprint.onLoopback(ClusterOptions.DEFAULT);
+    private final Blueprint blueprint = Blueprint.onLoopback(ClusterOptions.DEFAULT, null);
 
     @TempDir
     Path dir;

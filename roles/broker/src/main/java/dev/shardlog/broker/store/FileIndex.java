@@ -3,6 +3,7 @@ package dev.shardlog.broker.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,8 +39,8 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
 
     /** Returns null unless the file was closed and its header and summary are undamaged. */
     static @Nullable FileIndex read(PageReader in, Disk.File file, long id) throws IOException {
-        ByteBuffer header = ByteBuffer.wrap(in.read(file, 0, HEADER_BYTES, 0)).position(Checksums.BYTES);
-        if (!Checksums.holds(header.array()) || header.getInt() != MAGIC) {
+        ByteBuffer header = ByteBuffer.wrap(in.read(file, 0, HEADER_BYTES, 0)).position(Bytes.CRC_BYTES);
+        if (!Bytes.isIntact(header.array()) || header.getInt() != MAGIC) {
             return null;
         }
         int version = header.getInt();
@@ -51,13 +52,13 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
         int framesEnd = header.getInt();
         int summaryAt = header.getInt();
         int count = header.getInt();
-        long summaryBytes = Checksums.BYTES + (long) count * EXTENT_BYTES;
+        long summaryBytes = Bytes.CRC_BYTES + (long) count * EXTENT_BYTES;
         if (!ours || summaryAt == 0 || summaryAt + summaryBytes > file.size()) {
             return null;
         }
         ByteBuffer summary =
-                ByteBuffer.wrap(in.read(file, summaryAt, (int) summaryBytes, 0)).position(Checksums.BYTES);
-        if (!Checksums.holds(summary.array())) {
+                ByteBuffer.wrap(in.read(file, summaryAt, (int) summaryBytes, 0)).position(Bytes.CRC_BYTES);
+        if (!Bytes.isIntact(summary.array())) {
             return null;
         }
         List<Extent> extents = new ArrayList<>(count);
@@ -79,13 +80,13 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             return extent.runs;
         }
         byte[] list = in.read(file, extent.indexAt, listBytes(extent), 0);
-        return Checksums.holds(list) ? Arrays.copyOfRange(list, Checksums.BYTES, list.length) : null;
+        return Bytes.isIntact(list) ? Arrays.copyOfRange(list, Bytes.CRC_BYTES, list.length) : null;
     }
 
     /** Closes a file durably. It only reads the extents: their owner calls {@link #releaseRuns} afterwards. */
     void write(PageWriter out, Disk.File file) throws IOException {
-        ByteBuffer summary = ByteBuffer.allocate(Checksums.BYTES + extents.size() * EXTENT_BYTES)
-                .position(Checksums.BYTES);
+        ByteBuffer summary = ByteBuffer.allocate(Bytes.CRC_BYTES + extents.size() * EXTENT_BYTES)
+                .position(Bytes.CRC_BYTES);
         out.start(file, framesEnd);
         for (Extent extent : extents) {
             SegmentId segment = extent.segment;
@@ -93,11 +94,11 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             summary.putLong(extent.from).putLong(extent.to);
             summary.putInt(extent.blockBytes).putInt(extent.runCount).putInt(out.position());
             byte[] list = new byte[listBytes(extent)];
-            System.arraycopy(requireNonNull(extent.runs), 0, list, Checksums.BYTES, list.length - Checksums.BYTES);
-            out.put(Checksums.stamp(list));
+            System.arraycopy(requireNonNull(extent.runs), 0, list, Bytes.CRC_BYTES, list.length - Bytes.CRC_BYTES);
+            out.put(Bytes.stamp(list));
         }
         int summaryAt = out.position();
-        out.put(Checksums.stamp(summary.array()));
+        out.put(Bytes.stamp(summary.array()));
         int end = out.finish();
         // Freeing space can stall other syncs, so a recycled file keeps a small excess.
         if (file.size() > end + end / 8L) {
@@ -118,15 +119,15 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
     }
 
     private static int listBytes(Extent extent) {
-        return Checksums.BYTES + extent.runCount * Extent.RUN_BYTES;
+        return Bytes.CRC_BYTES + extent.runCount * Extent.RUN_BYTES;
     }
 
     private void writeHeader(PageWriter out, Disk.File file, int summaryAt) throws IOException {
-        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).position(Checksums.BYTES);
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).position(Bytes.CRC_BYTES);
         header.putInt(MAGIC).putInt(VERSION).putLong(id);
         header.putInt(framesEnd).putInt(summaryAt).putInt(extents.size()).put((byte) (grouped ? 1 : 0));
         out.start(file, 0);
-        out.put(Checksums.stamp(header.array()));
+        out.put(Bytes.stamp(header.array()));
         out.finish();
     }
 }

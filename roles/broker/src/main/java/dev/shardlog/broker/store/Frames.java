@@ -46,7 +46,7 @@ final class Frames {
         Bytes.putInt(header, POSITION_AT, position);
         Bytes.putInt(
                 header, LENGTH_AT, parts.stream().mapToInt(part -> part.length).sum());
-        Checksums.stamp(header);
+        Bytes.stamp(header);
         out.start(file, position);
         out.put(header);
         for (byte[] part : parts) {
@@ -59,7 +59,7 @@ final class Frames {
     static Scanned scan(PageReader in, Disk.File file, long id, int position, int limit, ObjIntConsumer<Block> blocks)
             throws IOException {
         byte[] header = in.read(file, position, HEADER_BYTES, limit);
-        if (!Checksums.holds(header)
+        if (!Bytes.isIntact(header)
                 || Bytes.getLong(header, FILE_AT) != id
                 || Bytes.getInt(header, POSITION_AT) != position) {
             return new Scanned(position + PageWriter.PAGE_BYTES, false, false);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
@@ -179,7 +180,7 @@ class StoredFormatTest {
     @Test
     void aFileOfALaterFormatIsRefusedAndLeftAlone() throws IOException {
         Bench bench = new Bench();
-        byte[] header = Checksums.stamp(
+        byte[] header = Bytes.stamp(
                 ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(2).array());
         bench.overwrite(DataFile.nameOf(1), 0, header);
 

@@ -2,6 +2,7 @@ package dev.shardlog.bench.load;
 
 import dev.shardlog.protocol.Limits;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -75,6 +76,6 @@ final class Fields {
     private static byte[] noise() {
         byte[] random = new byte[NOISE_BYTES / 4 * 3];
         new SplittableRandom(0).nextBytes(random);
-        return java.util.Base64.getEncoder().encode(random);
+        return Base64.getEncoder().encode(random);
     }
 }

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
@@ -39,7 +40,7 @@ public final class Queries {
     private final List<Waits> visible;
     private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
     /** The probes that no search has found yet, by number. */
-    private final NavigableMap<Long, Probe> unseen = new java.util.concurrent.ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Probe> unseen = new ConcurrentSkipListMap<>();
 
     private volatile String firstFailure = "";
 

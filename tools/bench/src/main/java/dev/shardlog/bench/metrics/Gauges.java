@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -18,8 +19,8 @@ public final class Gauges {
 
     private final Stage stage;
     private final Traffic traffic;
-    private final Map<String, Counter> cpuMicros = new java.util.concurrent.ConcurrentSkipListMap<>();
-    private final Map<String, Long> peakResidentBytes = new java.util.concurrent.ConcurrentSkipListMap<>();
+    private final Map<String, Counter> cpuMicros = new ConcurrentSkipListMap<>();
+    private final Map<String, Long> peakResidentBytes = new ConcurrentSkipListMap<>();
     private final Counter ownCpuMicros = new Counter();
     private final Counter puts = new Counter();
     private final Counter gets = new Counter();

@@ -1,6 +1,7 @@
 package dev.shardlog.bench.metrics;
 
 import java.util.Arrays;
+import java.util.function.DoubleConsumer;
 import java.util.stream.DoubleStream;
 
 /**
@@ -41,7 +42,7 @@ public final class Waits {
     }
 
     /** Gives each wait, in ms, that fell due in a period. */
-    public synchronized void forEach(double fromS, double toS, java.util.function.DoubleConsumer action) {
+    public synchronized void forEach(double fromS, double toS, DoubleConsumer action) {
         for (int second = (int) Math.max(0, fromS); second < Math.min(toS, seconds.length); second++) {
             double fromMs = (fromS - second) * 1e3;
             double toMs = (toS - second) * 1e3;

@@ -17,6 +17,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -130,8 +131,8 @@ public final class Node {
 
     public synchronized void forgetDisksExcept(Collection<String> ids) {
         Set<Path> kept = ids.stream().map(this::savedDisk).collect(Collectors.toSet());
-        Arrays.stream(Objects.requireNonNullElse(savedDisks.toFile().listFiles(), new java.io.File[0]))
-                .map(java.io.File::toPath)
+        Arrays.stream(Objects.requireNonNullElse(savedDisks.toFile().listFiles(), new File[0]))
+                .map(File::toPath)
                 .filter(saved -> !kept.contains(saved))
                 .forEach(Folders::delete);
     }

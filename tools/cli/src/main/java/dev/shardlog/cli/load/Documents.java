@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class Documents {
     private final byte[] fileName;
     private final @Nullable String idField;
     private final RowSink sink;
-    private final MessageDigest sha256;
+    private final MessageDigest sha256 = Bytes.newSha256();
     private final ByteArrayOutputStream json = new ByteArrayOutputStream();
     private long rows;
     private @Nullable String id;
@@ -33,11 +33,6 @@ final class Documents {
         this.fileName = fileName.getBytes(UTF_8);
         this.idField = idField;
         this.sink = sink;
-        try {
-            this.sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException(impossible);
-        }
     }
 
     @Nullable

@@ -75,8 +75,8 @@ public final class Blueprint {
     }
 
     /** Puts every node on this machine's loopback interface, in three imagined zones. */
-    public static Blueprint onLoopback(ClusterOptions options) {
-        return onLoopback(options, null, nth -> options.port() + nth);
+    public static Blueprint onLoopback(ClusterOptions options, @Nullable OutsideBucket outside) {
+        return onLoopback(options, outside, nth -> options.port() + nth);
     }
 
     /** {@code ports} gives the port for each number from 0, of which a node takes at most two. */

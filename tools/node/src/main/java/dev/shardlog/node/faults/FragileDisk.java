@@ -2,6 +2,7 @@ package dev.shardlog.node.faults;
 
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -204,7 +205,7 @@ final class FragileDisk implements Disk {
                 wait();
             }
         } catch (InterruptedException stopped) {
-            throw new java.io.InterruptedIOException("the power is off");
+            throw new InterruptedIOException("the power is off");
         }
     }
 

@@ -73,7 +73,7 @@ public final class LocalCluster {
     /** The bucket is an outside one, or null for the bundled store. */
     public static LocalCluster create(
             Path dir, ClusterOptions options, @Nullable OutsideBucket bucket, Lifetime lifetime) throws IOException {
-        Blueprint blueprint = Blueprint.onLoopback(options, bucket, nth -> options.port() + nth);
+        Blueprint blueprint = Blueprint.onLoopback(options, bucket);
         blueprint.nodes().forEach(NodeProcesses::requireFreePorts);
         LocalCluster cluster = new LocalCluster(Files.createDirectories(dir), lifetime);
         try (FileChannel _ = cluster.lock()) {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Adds the process's CPU time, and the end of its certificate, to whatever its role reports. */
-final class MeteredPresence implements Presence {
+final class ProcessFigures {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -20,7 +20,7 @@ final class MeteredPresence implements Presence {
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
 
-    MeteredPresence(Loop loop, Presence presence, Tls tls) {
+    private ProcessFigures(Loop loop, Presence presence, Tls tls) {
         this.tls = tls;
         this.presence = presence;
         loop.every(PERIOD, () -> {
@@ -29,23 +29,11 @@ final class MeteredPresence implements Presence {
         });
     }
 
-    @Override
-    public String name() {
-        return presence.name();
+    static Presence addTo(Presence presence, Loop loop, Tls tls) {
+        return presence.reportingTo(new ProcessFigures(loop, presence, tls)::report);
     }
 
-    @Override
-    public long incarnation() {
-        return presence.incarnation();
-    }
-
-    @Override
-    public void renew() {
-        presence.renew();
-    }
-
-    @Override
-    public void report(Condition now) {
+    private void report(Condition now) {
         condition = now;
         Map<String, Long> figures = new TreeMap<>(now.figures());
         figures.put("cpu_micros", cpuMicros);
