@@ -7,26 +7,19 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Shard;
-import dev.shardlog.log.Chain;
-import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Backend;
-import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Clears shards to switch, paces plans, evens out their owners, and trims what nobody needs. */
+/** Runs each planner of this package at its own rhythm, and commits what it proposes. */
 public final class Coordinator {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration PACE_EVERY = Duration.ofMillis(100);
@@ -45,7 +38,7 @@ public final class Coordinator {
             if (!busy) {
                 plan.apply(metadata.state()).ifPresent(command -> {
                     busy = true;
-                    loop.when(metadata.commit(command), state -> busy = false, unknown -> busy = false);
+                    loop.after(metadata.commit(command), () -> busy = false);
                 });
             }
         }
@@ -64,17 +57,24 @@ public final class Coordinator {
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
         this.metadata = metadata;
-        Balancer balancer = new Balancer(loop);
-        Duty switching = new Duty(Coordinator::clear);
-        Duty balancing = new Duty(balancer::plan);
-        Duty trimming = new Duty(state -> trim(state, loop.wallMicros()));
-        Drainer drainer = new Drainer(loop, metadata, backends);
-        Duty endingDrains = new Duty(Drainer::finish);
-        Duty departures = new Duty(state -> Departures.plan(state, conditions));
-        Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
-        metadata.onChange(switching::run);
+        startSwitching();
+        startTrimming();
+        startWeighing(tails);
+        startPlacing(presence, new Drainer(loop, metadata, backends));
+    }
+
+    private void startSwitching() {
+        Duty clearing = new Duty(Clearance::plan);
+        metadata.onChange(clearing::run);
+        loop.every(TICK, clearing::run);
         pace(new Pacer(loop));
-        loop.every(TRIM_EVERY, trimming::run);
+    }
+
+    private void startTrimming() {
+        loop.every(TRIM_EVERY, new Duty(state -> Trimmer.plan(state, loop.wallMicros()))::run);
+    }
+
+    private void startWeighing(Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         Heat heat = new Heat();
         Duty weighing = new Duty(heat::plan);
         loop.every(Heat.PERIOD, () -> {
@@ -84,22 +84,26 @@ public final class Coordinator {
                 weighing.run();
             }));
         });
+    }
+
+    /** Moves owners, replicas and history to where they belong, and reports what is still on its way. */
+    private void startPlacing(Presence presence, Drainer drainer) {
+        Duty balancing = new Duty(new Balancer(loop)::plan);
+        Duty endingDrains = new Duty(Drainer::finish);
+        Duty departures = new Duty(state -> Departures.plan(state, conditions));
+        Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         loop.every(TICK, () -> {
-            switching.run();
             balancing.run();
             if (isFirst(presence.name())) {
                 drainer.run();
             }
             endingDrains.run();
             if (hasNodesToMove()) {
-                loop.when(
-                        metadata.conditions(),
-                        latest -> {
-                            conditions = latest;
-                            departures.run();
-                            replicas.run();
-                        },
-                        unreachable -> {});
+                loop.detach(metadata.conditions().thenAccept(latest -> {
+                    conditions = latest;
+                    departures.run();
+                    replicas.run();
+                }));
             }
             presence.report(
                     metadata.state().version() == 0
@@ -110,16 +114,14 @@ public final class Coordinator {
 
     /** Only a guard needs the writers' figures, so they are fetched only while there is one. */
     private void pace(Pacer pacer) {
-        CompletableFuture<Optional<Map<String, Condition>>> conditions = Pacer.isGuarding(metadata.state())
+        CompletableFuture<Optional<Map<String, Condition>>> figures = Pacer.isGuarding(metadata.state())
                 ? metadata.conditions().thenApply(Optional::of).exceptionally(unknown -> Optional.empty())
                 : completedFuture(Optional.empty());
-        Runnable again = () -> loop.schedule(PACE_EVERY, () -> pace(pacer));
-        loop.when(
-                conditions.thenCompose(known -> pacer.plan(metadata.state(), known)
+        loop.after(
+                figures.thenCompose(known -> pacer.plan(metadata.state(), known)
                         .map(metadata::commit)
                         .orElseGet(() -> completedFuture(metadata.state()))),
-                state -> again.run(),
-                lost -> again.run());
+                () -> loop.schedule(PACE_EVERY, () -> pace(pacer)));
     }
 
     private String waitingFor(Drainer drainer) {
@@ -140,36 +142,5 @@ public final class Coordinator {
                 .filter(Member::up)
                 .limit(1)
                 .anyMatch(first -> first.name().equals(name));
-    }
-
-    private static Optional<Command> clear(ClusterState state) {
-        Set<Integer> held = state.held();
-        List<Integer> due = state.shards().stream()
-                .filter(shard -> !shard.target().equals(shard.desired()) && !held.contains(shard.number()))
-                .map(Shard::number)
-                .toList();
-        return due.isEmpty()
-                ? Optional.empty()
-                : Optional.of(new Command.Clear(state.order().version(), due));
-    }
-
-    /** The clock only sets how eager this is. The state machine checks the consumers again when it applies the trim. */
-    private static Optional<Command> trim(ClusterState state, long nowMicros) {
-        long expiredMicros =
-                nowMicros - TimeUnit.MILLISECONDS.toMicros(state.settings().retentionMillis());
-        List<SegmentId> keep = new ArrayList<>();
-        for (Shard shard : state.shards()) {
-            Chain chain = shard.chain();
-            chain.segments().stream()
-                    .filter(segment -> segment.end() == null || segment.end().atMicros() > expiredMicros)
-                    .map(Segment::id)
-                    .findFirst()
-                    .filter(id -> chain.trim(id, state.needed(shard.number()))
-                                    .segments()
-                                    .size()
-                            < chain.segments().size())
-                    .ifPresent(keep::add);
-        }
-        return keep.isEmpty() ? Optional.empty() : Optional.of(new Command.Trim(keep));
     }
 }
