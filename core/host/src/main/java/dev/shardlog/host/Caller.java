@@ -118,11 +118,11 @@ final class Caller extends Connection {
         }
         long call = frame.call();
         Q request = service.type().cast(frame.body(service.type()));
-        if (client != null
-                && request instanceof Request.FromClient asked
-                && asked.writes()
-                && !client.may(Right.WRITE)) {
-            throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
+        if (client != null && request instanceof Request.FromClient asked) {
+            if (asked.writes() && !client.may(Right.WRITE)) {
+                throw new Failure(Failure.Kind.DENIED, client.lacks(Right.WRITE));
+            }
+            asked.refuseWhatOnlyNodesMay();
         }
         loop.when(
                 service.handler().answer(request, part -> reply(Frames.PART, call, part)),

@@ -35,6 +35,13 @@ class SocketNetworkTest {
 
     record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
 
+    record Privileged(int number) implements Request<Integer>, Request.FromClient {
+        @Override
+        public void refuseWhatOnlyNodesMay() {
+            throw new Failure(Kind.DENIED, "for nodes only");
+        }
+    }
+
     record Count(int to) implements Request<Integer> {}
 
     record Named(String name, @Nullable String nickname, List<String> tags) implements Request<Done> {}
@@ -177,6 +184,20 @@ class SocketNetworkTest {
         });
         assertThatThrownBy(client.call(address, echo)::join).hasMessageContaining("the connection closed");
         assertThat(outcome(client.call(address, echo))).isEqualTo(Kind.DENIED);
+    }
+
+    @Test
+    void whatOnlyNodesMayAskIsRefusedEvenWithTheClustersToken() {
+        server.loop.call(() -> {
+            server.network.serve(Privileged.class, asked -> CompletableFuture.completedFuture(asked.number()));
+            return Done.DONE;
+        });
+        assertThatThrownBy(new End(Credentials.client("token")).call(address, new Privileged(7))::join)
+                .hasMessageContaining("for nodes only");
+        assertThat(new End(Credentials.node("cluster", "secret", "token"))
+                        .call(address, new Privileged(7))
+                        .join())
+                .isEqualTo(7);
     }
 
     @Test

@@ -5,6 +5,11 @@ import java.util.List;
 
 /** Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can. */
 public record Append(byte[] entries) implements Request<Append.Answers>, Request.FromClient {
+    @Override
+    public void refuseWhatOnlyNodesMay() {
+        Entry.split(entries, 0, entries.length).forEach(Entry::refuseClusterOps);
+    }
+
     /** What became of an entry. */
     public enum Verdict {
         /** It is durable, now or from an earlier attempt. */

@@ -96,11 +96,7 @@ public final class Entry {
         int found = 0;
         while (limit - next >= WRITE_HEADER_BYTES) {
             Op.coded(array[next]);
-            long length = WRITE_HEADER_BYTES
-                    + Byte.toUnsignedLong(array[next + 1])
-                    + charAt(next + 2)
-                    + Integer.toUnsignedLong(Bytes.getInt(array, next + 4))
-                    + charAt(next + 8);
+            long length = lengthOfWriteAt(next);
             if (length > limit - next) {
                 break;
             }
@@ -120,6 +116,25 @@ public final class Entry {
         if (!sound) {
             throw Failure.invalid("a malformed entry");
         }
+    }
+
+    /** Refuses the ops that only the cluster logs. It reads only the writes' headers, and may come before {@link #verify}. */
+    void refuseClusterOps() {
+        int limit = at + size();
+        for (long next = at + HEADER_BYTES; limit - next >= WRITE_HEADER_BYTES; next += lengthOfWriteAt((int) next)) {
+            Op op = Op.coded(array[(int) next]);
+            if (!op.isForDocument()) {
+                throw new Failure(Failure.Kind.DENIED, "only the cluster itself logs a " + op.label());
+            }
+        }
+    }
+
+    private long lengthOfWriteAt(int start) {
+        return WRITE_HEADER_BYTES
+                + Byte.toUnsignedLong(array[start + 1])
+                + charAt(start + 2)
+                + Integer.toUnsignedLong(Bytes.getInt(array, start + 4))
+                + charAt(start + 8);
     }
 
     /** Sets who sends the entry, and as what. */

@@ -1,6 +1,7 @@
 package dev.shardlog.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
@@ -31,6 +32,22 @@ class EntryTest {
         assertThat(decoded.writes()).usingRecursiveComparison().isEqualTo(writes);
         assertThat(decoded.producer()).isEqualTo(new ProducerId(-1, 2));
         assertThat(decoded.sequence()).isEqualTo(1L << 40);
+    }
+
+    @Test
+    void aClientMayNotLogADropOrAClaimAnywhereInAnAppend() {
+        Write plain = Write.upsert("a", "b", "{}");
+        byte[] first = bytesOf(Entry.of(0, List.of(plain, Write.delete("a", "c"))));
+        new Append(first).refuseWhatOnlyNodesMay();
+        for (Op op : List.of(Op.DROP, Op.CLAIM)) {
+            byte[] second = bytesOf(Entry.of(1, List.of(plain, Write.of(op, "a", "1", new byte[0]))));
+            Append append = new Append(ByteBuffer.allocate(first.length + second.length)
+                    .put(first)
+                    .put(second)
+                    .array());
+            assertThatThrownBy(append::refuseWhatOnlyNodesMay)
+                    .hasMessage("only the cluster itself logs a " + op.label());
+        }
     }
 
     /** The checksum is mended after each change, as a faulty client would have it, so that the structure is what is tested. */

@@ -12,5 +12,8 @@ public interface Request<R> {
         default boolean writes() {
             return true;
         }
+
+        /** Throws a {@link Failure} if it holds something that only a node may ask for. Not called when a node asks. */
+        default void refuseWhatOnlyNodesMay() {}
     }
 }
