@@ -8,3 +8,5 @@
 | An imitated power loss sometimes hung a metadata member for 90 s: its loop waited for the dead disk, and so could not confirm the request. A node now stops by itself | The soak, about once in 1,000 faults | `FaultInjectorTest` |
 | The load generator ran over 50 ms late when every node restarted at once. Linux gave each of 19 JVMs as much CPU as the generator, because each had a session of its own. `nice` alone changed nothing, and ZGC made it worse | The soak, seed 104 | The promise `generator_keeps_time` |
 | Logs had stack traces for a cancelled S3 call and for a merge on a full disk, although both were handled | The soak, and full file systems | None: only the logs changed |
+| A flipped bit in an open Lucene file made Lucene throw an unchecked exception, which stopped the indexer: five times in 150 s of steady damage. The files are now checked before a bug is assumed | Flipping bits in a running indexer's files | `SnapshotsTest.damageThatMakesLuceneThrowEndsTheReplicaAndNotTheNode` |
+| Nothing checked a segment that was never merged, and a replica that missed a document there could have published the result as a sound snapshot. There is now a scrub, and an upload checks the files that it reuses | Reading the code after that | `SnapshotsTest.aBitThatFlipsInAnIdleIndexIsFoundAndMended`, `noSnapshotIsBuiltOnFilesThatWereDamagedAfterTheirOwnUpload` |

@@ -78,8 +78,17 @@ final class Holding {
         around.loop()
                 .when(
                         opened,
-                        parts -> replica = new Replica(
-                                around, partition, lanes, parts.store(), parts.applier(), bufferBytes, this::reopen),
+                        parts -> {
+                            replica = new Replica(
+                                    around,
+                                    partition,
+                                    lanes,
+                                    parts.store(),
+                                    parts.applier(),
+                                    bufferBytes,
+                                    this::reopen);
+                            new Scrubber(around.loop(), around.chores(), replica).start();
+                        },
                         failure -> {
                             opening = "opening its files: " + failure.getMessage();
                             around.loop().schedule(RETRY_PAUSE, () -> open(tryLocal));

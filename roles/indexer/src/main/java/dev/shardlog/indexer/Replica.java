@@ -339,7 +339,7 @@ final class Replica {
     static <T> CompletableFuture<T> guard(Worker lane, List<Replica> replicas, Callable<T> task) {
         return lane.run(() -> {
             try {
-                return task.call();
+                return blamingFiles(replicas, task);
             } catch (IOException | UncheckedIOException | IllegalStateException trouble) {
                 boolean down = replicas.stream().anyMatch(replica -> replica.store.isDown());
                 if (trouble instanceof IllegalStateException && !(trouble instanceof AlreadyClosedException) && !down) {
@@ -351,6 +351,20 @@ final class Replica {
                 throw Failure.retryable("the index files are unusable: " + trouble);
             }
         });
+    }
+
+    /** Lucene can throw anything at all on reading damaged bytes, so that is ruled out before a bug is assumed. */
+    private static <T> T blamingFiles(List<Replica> replicas, Callable<T> task) throws Exception {
+        try {
+            return task.call();
+        } catch (Failure | AlreadyClosedException expected) {
+            throw expected;
+        } catch (RuntimeException | AssertionError unexpected) {
+            for (Replica replica : replicas) {
+                Scrubber.checkAll(replica.store);
+            }
+            throw unexpected;
+        }
     }
 
     private interface Action {

@@ -9,7 +9,7 @@ import dev.shardlog.search.Mappings;
 /**
  * What the parts of one indexer share.
  *
- * @param chores the lane for slow work that nothing urgent waits for: packing snapshots and hashing shards
+ * @param chores the lane for slow work that nothing urgent waits for: packing snapshots, hashing shards and scrubbing
  */
 record Surroundings(
         String name,

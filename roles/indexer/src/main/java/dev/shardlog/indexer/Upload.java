@@ -26,6 +26,7 @@ final class Upload {
     private final String name;
     private final Manifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
+    private final Deque<IndexFiles.Identity> reused = new ArrayDeque<>();
     private final long totalBytes;
     private long sentOfFile;
 
@@ -44,6 +45,8 @@ final class Upload {
                 entry = new Manifest.Entry(file, name, around.tuning().packBytes(), offset);
                 unsent.add(file);
                 offset += file.length();
+            } else {
+                reused.add(file);
             }
             entries.add(entry);
         }
@@ -60,7 +63,26 @@ final class Upload {
     }
 
     CompletableFuture<Done> run() {
-        return sendFrom(0);
+        return checkReused().thenCompose(sound -> sendFrom(0));
+    }
+
+    /**
+     * The new files were made by looking documents up in the old ones. Damage there could have hidden a document from a
+     * write, and the result would have a sound checksum.
+     */
+    private CompletableFuture<Done> checkReused() {
+        IndexFiles.Identity file = reused.poll();
+        return file == null
+                ? Done.now()
+                : replica.run(around.chores(), () -> check(file)).thenCompose(sound -> checkReused());
+    }
+
+    /** Cleanup will trust this snapshot, so local damage must not get into it. */
+    private Done check(IndexFiles.Identity file) throws IOException {
+        if (!IndexFiles.holds(replica.store().folder(), file)) {
+            throw new CorruptIndexException("it fails its checksum", file.name());
+        }
+        return Done.DONE;
     }
 
     private CompletableFuture<Done> sendFrom(long number) {
@@ -86,11 +108,7 @@ final class Upload {
             filled += length;
             sentOfFile += length;
             if (sentOfFile == file.length()) {
-                // Cleanup will trust this snapshot, so local damage must not get into it.
-                if (!IndexFiles.holds(folder, file)) {
-                    throw new CorruptIndexException("it fails its checksum", file.name());
-                }
-                unsent.removeFirst();
+                check(unsent.removeFirst());
                 sentOfFile = 0;
             }
         }

@@ -2,13 +2,19 @@ package dev.shardlog.indexer;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDataInput;
+import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
@@ -19,9 +25,21 @@ import org.apache.lucene.store.NoLockFactory;
 final class MemoryFolders implements IndexFolders {
     final Map<Integer, Directory> folders = new TreeMap<>();
 
+    /** The bytes last written under each name, which open readers share. */
+    final Map<String, byte[]> contents = new TreeMap<>();
+
     @Override
     public Directory open(int partition) {
-        return folders.computeIfAbsent(partition, id -> new ByteBuffersDirectory(NoLockFactory.INSTANCE));
+        return folders.computeIfAbsent(
+                partition,
+                id -> new ByteBuffersDirectory(NoLockFactory.INSTANCE, ByteBuffersDataOutput::new, this::keep));
+    }
+
+    private IndexInput keep(String name, ByteBuffersDataOutput written) {
+        byte[] bytes = written.toArrayCopy();
+        contents.put(name, bytes);
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
     }
 
     @Override

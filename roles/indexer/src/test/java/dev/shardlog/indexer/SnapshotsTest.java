@@ -7,9 +7,13 @@ import dev.shardlog.search.Partition;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.SegmentInfos;
@@ -60,6 +64,62 @@ class SnapshotsTest {
         outage.lift();
         rig.awaitCleanup();
         assertOnlyLiveObjectsRemain(rig);
+    }
+
+    @Test
+    void aBitThatFlipsInAnIdleIndexIsFoundAndMended() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        long gets = rig.bucket.count(SimBucket.Verb.GET);
+        damage(rig.disks.get("indexer-2").contents, ".doc", bytes -> bytes[bytes.length / 2] ^= 1);
+        rig.world.runUntil(Duration.ofMinutes(1), "a rebuild", () -> rig.bucket.count(SimBucket.Verb.GET) > gets);
+        rig.awaitReady();
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    void damageThatMakesLuceneThrowEndsTheReplicaAndNotTheNode() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        long gets = rig.bucket.count(SimBucket.Verb.GET);
+        damage(rig.disks.get("indexer-2").contents, ".tim", bytes -> Arrays.fill(bytes, (byte) 0x7f));
+        write(rig, 200);
+        rig.world.runUntil(Duration.ofMinutes(1), "a rebuild", () -> rig.bucket.count(SimBucket.Verb.GET) > gets);
+        rig.awaitReady();
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
+    void noSnapshotIsBuiltOnFilesThatWereDamagedAfterTheirOwnUpload() {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        rig.awaitCleanup();
+        Partition partition = Partition.all(rig.state).getFirst();
+        long version = Snapshot.versionOf(rig.state, partition);
+        String uploader = Snapshot.of(rig.state, partition).uploader();
+        Map<String, byte[]> uploaded = new TreeMap<>(rig.disks.get(uploader).contents);
+        SimBucket.Rule start = rig.bucket.holdReplies(
+                call -> call.verb() == SimBucket.Verb.GET && call.key().endsWith("manifest"));
+        rig.append(Write.upsert("shop", "one more", "{}"));
+        rig.world.runUntil(Duration.ofSeconds(30), "the next upload to start", () -> start.hits() > 0);
+        damage(uploaded, ".doc", bytes -> bytes[bytes.length / 2] ^= 1);
+        long puts = rig.bucket.count(SimBucket.Verb.PUT);
+        start.lift();
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(rig.bucket.count(SimBucket.Verb.PUT)).isEqualTo(puts);
+        assertThat(Snapshot.versionOf(rig.state, partition)).isEqualTo(version);
+        rig.awaitCleanup();
+        rig.assertAgreesWithModel("shop");
+    }
+
+    private static void damage(Map<String, byte[]> files, String suffix, Consumer<byte[]> harm) {
+        files.forEach((name, bytes) -> {
+            if (name.endsWith(suffix)) {
+                harm.accept(bytes);
+            }
+        });
     }
 
     @Test
