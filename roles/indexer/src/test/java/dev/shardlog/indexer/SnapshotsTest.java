@@ -7,7 +7,6 @@ import dev.shardlog.search.Partition;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,22 +70,30 @@ class SnapshotsTest {
         Rig rig = started(1, 1);
         write(rig, 200);
         rig.awaitCleanup();
-        long gets = rig.bucket.count(SimBucket.Verb.GET);
         damage(rig.disks.get("indexer-2").contents, ".doc", bytes -> bytes[bytes.length / 2] ^= 1);
-        rig.world.runUntil(Duration.ofMinutes(1), "a rebuild", () -> rig.bucket.count(SimBucket.Verb.GET) > gets);
-        rig.awaitReady();
-        rig.assertAgreesWithModel("shop");
+        assertIsRebuilt(rig, "indexer-2");
     }
 
-    @Test
-    void damageThatMakesLuceneThrowEndsTheReplicaAndNotTheNode() {
-        Rig rig = started(1, 1);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void damageThatMakesLuceneThrowEndsTheReplicaAndNotTheNode(long seed) {
+        Rig rig = started(seed, 1);
         write(rig, 200);
         rig.awaitCleanup();
-        long gets = rig.bucket.count(SimBucket.Verb.GET);
-        damage(rig.disks.get("indexer-2").contents, ".tim", bytes -> Arrays.fill(bytes, (byte) 0x7f));
+        damage(rig.disks.get("indexer-2").contents, ".tim", bytes -> {
+            for (int at = (int) seed; at < bytes.length; at += 7) {
+                bytes[at] ^= 0x10;
+            }
+        });
         write(rig, 200);
-        rig.world.runUntil(Duration.ofMinutes(1), "a rebuild", () -> rig.bucket.count(SimBucket.Verb.GET) > gets);
+        assertIsRebuilt(rig, "indexer-2");
+    }
+
+    private static void assertIsRebuilt(Rig rig, String indexer) {
+        rig.world.runUntil(
+                Duration.ofMinutes(1),
+                "the damage to be named",
+                () -> rig.conditions.get(indexer).waitingFor().contains("opening its files again"));
         rig.awaitReady();
         rig.assertAgreesWithModel("shop");
     }
