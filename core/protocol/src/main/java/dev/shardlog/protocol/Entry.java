@@ -121,7 +121,9 @@ public final class Entry {
     /** Refuses the ops that only the cluster logs. It reads only the writes' headers, and may come before {@link #verify}. */
     void refuseClusterOps() {
         int limit = at + size();
-        for (long next = at + HEADER_BYTES; limit - next >= WRITE_HEADER_BYTES; next += lengthOfWriteAt((int) next)) {
+        for (long next = (long) at + HEADER_BYTES;
+                limit - next >= WRITE_HEADER_BYTES;
+                next += lengthOfWriteAt((int) next)) {
             Op op = Op.coded(array[(int) next]);
             if (!op.isForDocument()) {
                 throw new Failure(Failure.Kind.DENIED, "only the cluster itself logs a " + op.label());
