@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -80,6 +81,8 @@ class ApplyingTest {
     @Test
     void aDigestTellsDifferentDocumentsApartAndWorksUnderLoad() {
         Rig rig = new Rig(1, 1, 2).startAll();
+        // With a snapshot to start from, a new replica would not read the start of the log.
+        rig.bucket.refuse(call -> call.verb() == SimBucket.Verb.PUT);
         rig.append(Write.upsert("shop", "a", "{\"n\":1}"));
         rig.get("shop", "a");
         rig.world.runFor(Duration.ofSeconds(1));
