@@ -5,5 +5,12 @@
  * {@link dev.shardlog.cluster.Command}. The metadata members agree on the order of commands. Every other node follows
  * that order through {@link dev.shardlog.cluster.Metadata} and applies the same commands to its own copy, so a command
  * is also the delta.
+ *
+ * <p>A command changes a {@code Draft}, by the rules of {@code Roster} (who is a {@code Member}), {@code Ownership}
+ * (which writer has a {@code Shard}), {@code Replicas} (which indexers hold it) and {@code Plans} (how an order is
+ * carried out).
+ *
+ * <p>On a node, {@code MetadataClient} keeps the copy, {@code Membership} joins and sends heartbeats, and {@code
+ * BackendRegistry} shows a backend its part.
  */
 package dev.shardlog.cluster;

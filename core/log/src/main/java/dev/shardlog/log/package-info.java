@@ -7,5 +7,7 @@
  * positions, stores them as {@link dev.shardlog.log.Batch}es, releases them once durable, and cuts from one segment to
  * the next. Readers use a {@link dev.shardlog.log.ChainReader}, and stop at a recorded end or a
  * {@link dev.shardlog.log.Mark}.
+ *
+ * <p>A {@code SegmentCopy} moves an ended segment to another backend, and a {@code Probe} tries a backend out.
  */
 package dev.shardlog.log;

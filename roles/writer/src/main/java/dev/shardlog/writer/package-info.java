@@ -5,5 +5,8 @@
  * owns. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code Steering} decides
  * when and where a shard's log is cut, the {@code Linker} commits those cuts, and the {@code TailServer} serves readers
  * from the {@code TailCache}.
+ *
+ * <p>{@code Fallback} judges which backends have stopped answering, and {@code Meters} measures the traffic to each,
+ * which the guard of a plan watches.
  */
 package dev.shardlog.writer;

@@ -1,0 +1,2 @@
+/** Assembles each role from its module. Start at {@code Roles}. */
+package dev.shardlog.node.roles;
