@@ -66,6 +66,15 @@ public record ClusterState(
         return draft.finish();
     }
 
+    /** False on a node that has not heard from the metadata store yet, whose view has no shards. */
+    public boolean isCreated() {
+        return version > 0;
+    }
+
+    public List<Integer> shardNumbers() {
+        return shards.stream().map(Shard::number).toList();
+    }
+
     public Shard shard(int number) {
         if (number < 0 || number >= shards.size()) {
             throw new Failure(

@@ -6,7 +6,6 @@ import dev.shardlog.log.Segment;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -16,8 +15,7 @@ import java.util.function.Predicate;
  */
 public record Holdback(String consumer, long bytes, long overdueBytes) {
     public static Holdback of(ClusterState state, String consumer, Predicate<String> onBackend, long nowMicros) {
-        long expiredMicros =
-                nowMicros - TimeUnit.MILLISECONDS.toMicros(state.settings().retentionMillis());
+        long expiredMicros = state.settings().expiredMicros(nowMicros);
         long bytes = 0;
         long overdueBytes = 0;
         for (Map.Entry<Integer, Long> position :

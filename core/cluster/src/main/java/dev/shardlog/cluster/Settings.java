@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -25,5 +26,10 @@ public record Settings(String id, int shards, int replicas, long retentionMillis
         return expected.keySet().stream()
                 .filter(name -> expected.get(name) == role)
                 .toList();
+    }
+
+    /** The retention of a segment that ended at or before this time has passed. */
+    public long expiredMicros(long nowMicros) {
+        return nowMicros - TimeUnit.MILLISECONDS.toMicros(retentionMillis);
     }
 }

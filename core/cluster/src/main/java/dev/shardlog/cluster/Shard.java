@@ -23,13 +23,16 @@ public record Shard(
         Chain chain,
         int partition,
         List<String> replicas) {
+    /** Whether its present owner has finished taking it over. */
+    public boolean isOpen() {
+        Segment open = chain.open();
+        return open != null && open.id().epoch() == chain.epoch();
+    }
+
     /** Whether the shard writes to this backend, and a takeover no longer needs the one before. */
     public boolean settledOn(String backend) {
         Segment open = chain.open();
-        return open != null
-                && open.backend().equals(backend)
-                && open.checkpointed()
-                && open.id().epoch() == chain.epoch();
+        return open != null && open.backend().equals(backend) && open.checkpointed() && isOpen();
     }
 
     /** The backend of the newest durable checkpoint: the one that a takeover would need. */

@@ -87,7 +87,7 @@ public final class LogReader {
         ClusterState state = metadata.state();
         Map<Address, List<Integer>> byWriter = new LinkedHashMap<>();
         for (int shard : shards) {
-            Member owner = state.version() == 0 ? null : state.ownerOf(shard);
+            Member owner = !state.isCreated() ? null : state.ownerOf(shard);
             if (owner != null) {
                 byWriter.computeIfAbsent(owner.address(), address -> new ArrayList<>())
                         .add(shard);
@@ -122,7 +122,7 @@ public final class LogReader {
         Map<Address, List<Read>> byWriter = new LinkedHashMap<>();
         for (Read read : reads) {
             try {
-                Member owner = state.version() == 0 || isOld(read)
+                Member owner = !state.isCreated() || isOld(read)
                         ? null
                         : state.ownerOf(read.cursor().shard());
                 if (owner == null) {
@@ -237,7 +237,7 @@ public final class LogReader {
 
     private Chain chainOf(Read read) {
         ClusterState state = metadata.state();
-        return state.version() == 0
+        return !state.isCreated()
                 ? Chain.EMPTY
                 : state.shard(read.cursor().shard()).chain();
     }

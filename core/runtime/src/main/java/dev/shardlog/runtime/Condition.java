@@ -6,9 +6,18 @@ import java.util.Map;
  * What a node says of itself in its heartbeats.
  *
  * @param waitingFor why the node is not caught up, in words for an operator; empty when it is
- * @param figures measurements by name, such as {@code stored_bytes}
+ * @param figures measurements by name, such as {@link #STORED_BYTES}
  */
 public record Condition(String waitingFor, Map<String, Long> figures) {
+    /** The log data on the disk of a broker or an object store. */
+    public static final String STORED_BYTES = "stored_bytes";
+
+    /** What new writes may still fill on that disk; 0 while they are refused. */
+    public static final String FREE_BYTES = "free_bytes";
+
+    /** The CPU time of any node's process since it started. */
+    public static final String CPU_MICROS = "cpu_micros";
+
     public static final Condition STARTING = new Condition("starting", Map.of());
     public static final Condition READY = new Condition("", Map.of());
 

@@ -35,7 +35,7 @@ final class Access {
     /** The latest state that this node has, if it shows a cluster with indexers. */
     CompletableFuture<ClusterState> begin() {
         ClusterState state = metadata.state();
-        if (state.version() == 0) {
+        if (!state.isCreated()) {
             return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
         }
         return state.shard(0).replicas().isEmpty()

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Shard;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -45,8 +44,7 @@ public final class SearchClient {
     /** {@code POST /INDEX/_refresh}. Every later search reflects every write acknowledged before the call. */
     public CompletableFuture<Reply> refresh(String expression) {
         return access.begin()
-                .thenCompose(state -> access.tailsOf(
-                        state.shards().stream().map(Shard::number).toList()))
+                .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
                 .thenCompose(scatter::touch)
                 // Only now is an index that those writes created sure to be in the metadata.

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** Runs each planner of this package at its own rhythm, and commits what it proposes. */
 public final class Coordinator {
@@ -78,9 +77,9 @@ public final class Coordinator {
         Heat heat = new Heat();
         Duty weighing = new Duty(heat::plan);
         loop.every(Heat.PERIOD, () -> {
-            int shards = metadata.state().shards().size();
-            loop.detach(tails.apply(IntStream.range(0, shards).boxed().toList()).thenAccept(found -> {
-                heat.measure(found, shards, loop.nowNs());
+            List<Integer> shards = metadata.state().shardNumbers();
+            loop.detach(tails.apply(shards).thenAccept(found -> {
+                heat.measure(found, shards.size(), loop.nowNs());
                 weighing.run();
             }));
         });
@@ -106,9 +105,7 @@ public final class Coordinator {
                 }));
             }
             presence.report(
-                    metadata.state().version() == 0
-                            ? Condition.STARTING
-                            : new Condition(waitingFor(drainer), Map.of()));
+                    !metadata.state().isCreated() ? Condition.STARTING : new Condition(waitingFor(drainer), Map.of()));
         });
     }
 

@@ -9,7 +9,6 @@ import dev.shardlog.loglet.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /** Drops the segments whose retention has passed and which no consumer needs. */
 final class Trimmer {
@@ -17,8 +16,7 @@ final class Trimmer {
 
     /** The clock only sets how eager this is. The state machine checks the consumers again when it applies the trim. */
     static Optional<Command> plan(ClusterState state, long nowMicros) {
-        long expiredMicros =
-                nowMicros - TimeUnit.MILLISECONDS.toMicros(state.settings().retentionMillis());
+        long expiredMicros = state.settings().expiredMicros(nowMicros);
         List<SegmentId> keep = new ArrayList<>();
         for (Shard shard : state.shards()) {
             Chain chain = shard.chain();

@@ -44,7 +44,7 @@ final class ConsumerEndpoints {
     CompletableFuture<Reply> list(ApiCall call) {
         long nowMicros = surveyor.nowMicros();
         return surveyor.synced()
-                .thenCompose(state -> surveyor.tails(state, Surveyor.allShards(state))
+                .thenCompose(state -> surveyor.tails(state, state.shardNumbers())
                         .thenCompose(tails ->
                                 offload.run(() -> Replies.ok(new ConsumerList(views(state, tails, nowMicros))))));
     }

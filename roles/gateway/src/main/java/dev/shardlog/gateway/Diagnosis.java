@@ -104,7 +104,7 @@ final class Diagnosis {
 
     private Health health(List<Integer> unwritable, List<Integer> unsearchable, List<NodeView> nodes) {
         List<String> reasons = new ArrayList<>();
-        if (state.version() == 0) {
+        if (!state.isCreated()) {
             reasons.add("this node has not heard from the metadata store yet");
             reasons.addAll(metadataWaits());
             return new Health(Health.Color.RED, reasons);
@@ -162,7 +162,7 @@ final class Diagnosis {
     private boolean takesWrites(Shard shard, Set<String> fullBackends) {
         Segment open = shard.chain().open();
         if (open == null
-                || !Surveyor.isOpen(shard)
+                || !shard.isOpen()
                 || survey.obstacles().containsKey(open.backend())
                 || fullBackends.contains(open.backend())) {
             return false;

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The disk space of a backend, from the heartbeats of the nodes that store it. An outside bucket has no such nodes. */
 final class Room {
-    private static final String FREE = "free_bytes";
     private static final int COPIES = 3;
 
     private final ClusterState state;
@@ -31,7 +30,7 @@ final class Room {
             Long free = conditions
                     .getOrDefault(member.name(), Condition.STARTING)
                     .figures()
-                    .get(FREE);
+                    .get(Condition.FREE_BYTES);
             if (free != null
                     && member.up()
                     && (inBucket

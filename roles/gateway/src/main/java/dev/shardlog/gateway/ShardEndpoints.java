@@ -40,7 +40,7 @@ final class ShardEndpoints {
         String listed = call.query().get("shards");
         return surveyor.synced().thenCompose(state -> {
             List<Integer> chosen = listed == null
-                    ? Surveyor.allShards(state)
+                    ? state.shardNumbers()
                     : ShardSet.parse(listed, state.shards().size());
             return surveyor.tails(state, withTails ? chosen : List.of())
                     .thenCompose(tails -> offload.run(() -> Replies.ok(view(state, chosen, tails, newest))));

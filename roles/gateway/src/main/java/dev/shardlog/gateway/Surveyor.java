@@ -8,7 +8,6 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
@@ -24,7 +23,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Asks the cluster how it is. Every wait is bounded, because operators ask most when something does not answer. */
 final class Surveyor {
@@ -47,14 +45,10 @@ final class Surveyor {
     }
 
     private static ClusterState created(ClusterState state) {
-        if (state.version() == 0) {
+        if (!state.isCreated()) {
             throw Failure.retryable("this node has not heard from the metadata store yet");
         }
         return state;
-    }
-
-    static List<Integer> allShards(ClusterState state) {
-        return IntStream.range(0, state.shards().size()).boxed().toList();
     }
 
     /** A state that reflects every change completed before this call. */
@@ -62,18 +56,12 @@ final class Surveyor {
         return metadata.sync().thenApply(Surveyor::created);
     }
 
-    /** Whether the shard's present owner has finished taking it over. */
-    static boolean isOpen(Shard shard) {
-        Segment open = shard.chain().open();
-        return open != null && open.id().epoch() == shard.chain().epoch();
-    }
-
     /** Never fails. Each writer is asked apart, so that a silent one hides only its own shards. */
     CompletableFuture<Map<Integer, Long>> tails(ClusterState state, List<Integer> shards) {
         Map<String, List<Integer>> byOwner = new TreeMap<>();
         for (int number : shards) {
             Shard shard = state.shard(number);
-            if (isOpen(shard)) {
+            if (shard.isOpen()) {
                 byOwner.computeIfAbsent(shard.owner(), owner -> new ArrayList<>())
                         .add(number);
             }
@@ -103,7 +91,7 @@ final class Surveyor {
         return attempt(METADATA_WAIT, metadata.sync()).thenCompose(synced -> {
             ClusterState state = synced.orElseGet(metadata::state);
             CompletableFuture<Map<Integer, Long>> tails =
-                    tails(state, synced.isPresent() ? allShards(state) : List.of());
+                    tails(state, synced.isPresent() ? state.shardNumbers() : List.of());
             CompletableFuture<Set<String>> answering =
                     answering(synced.isPresent() ? List.of() : state.members(Role.WRITER));
             CompletableFuture<Optional<Map<Address, String>>> waits = synced.isPresent()

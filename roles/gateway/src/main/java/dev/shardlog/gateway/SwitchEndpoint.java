@@ -87,7 +87,7 @@ final class SwitchEndpoint {
         }
         List<Integer> shards = body.has("shards")
                 ? ShardSet.parse(body.text("shards"), state.shards().size())
-                : Surveyor.allShards(state);
+                : state.shardNumbers();
         Pacing pacing =
                 body.has("pace") ? pacing(body.object("pace"), state.shards().size()) : Pacing.AT_ONCE;
         // The id comes from the content, so that a resend through another node is recognised.

@@ -75,10 +75,8 @@ final class Trials {
     /** Never fails. */
     static CompletableFuture<List<Trial>> run(
             Loop loop, ClusterCalls cluster, ClusterState state, String backend, boolean firstPassSuffices) {
-        Set<String> owners = state.shards().stream()
-                .filter(Surveyor::isOpen)
-                .map(Shard::owner)
-                .collect(Collectors.toSet());
+        Set<String> owners =
+                state.shards().stream().filter(Shard::isOpen).map(Shard::owner).collect(Collectors.toSet());
         Trials trials = new Trials(loop, cluster, backend, firstPassSuffices);
         state.members(Role.WRITER).stream()
                 .filter(writer -> writer.up() && owners.contains(writer.name()))

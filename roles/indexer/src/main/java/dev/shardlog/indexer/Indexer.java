@@ -76,7 +76,7 @@ public final class Indexer {
 
     private void tick() {
         ClusterState state = around.metadata().state();
-        if (state.version() == 0) {
+        if (!state.isCreated()) {
             return;
         }
         follow(state);

@@ -63,8 +63,8 @@ public final class ObjectStore {
 
     public Condition condition() {
         Map<String, Long> figures = new TreeMap<>();
-        figures.put("stored_bytes", node.shelf().logBytes());
-        figures.put("free_bytes", node.shelf().usableBytes());
+        figures.put(Condition.STORED_BYTES, node.shelf().logBytes());
+        figures.put(Condition.FREE_BYTES, node.shelf().usableBytes());
         figures.put("snapshot_bytes", node.shelf().otherBytes());
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));

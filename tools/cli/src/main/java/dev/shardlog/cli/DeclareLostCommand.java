@@ -1,6 +1,5 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.client.api.HttpApi;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
@@ -22,9 +21,7 @@ final class DeclareLostCommand extends Action {
 
     @Override
     void run(PrintWriter out) throws IOException {
-        try (HttpApi api = cluster.connect()) {
-            HttpApi.await(api.declareLost(node));
-        }
+        cluster.ask(api -> api.declareLost(node));
         out.println(node + " is declared lost.");
     }
 }

@@ -6,6 +6,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Condition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -41,7 +42,7 @@ final class StatusCommand extends Action {
                         node.zone(),
                         node.liveness(),
                         node.shards() == 0 ? "" : node.shards(),
-                        size(node.figures().get("stored_bytes")),
+                        size(node.figures().get(Condition.STORED_BYTES)),
                         node.http(),
                         node.waitingFor()));
         nodes.print(out);

@@ -36,7 +36,7 @@ final class ProcessFigures {
     private void report(Condition now) {
         condition = now;
         Map<String, Long> figures = new TreeMap<>(now.figures());
-        figures.put("cpu_micros", cpuMicros);
+        figures.put(Condition.CPU_MICROS, cpuMicros);
         tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
         presence.report(new Condition(now.waitingFor(), figures));
     }

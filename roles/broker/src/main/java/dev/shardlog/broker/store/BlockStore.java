@@ -2,6 +2,7 @@ package dev.shardlog.broker.store;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -106,8 +107,8 @@ public final class BlockStore {
 
     public Map<String, Long> figures() {
         Map<String, Long> figures = new TreeMap<>();
-        figures.put("stored_bytes", catalog.sum(file -> file.sizeBytes));
-        figures.put("free_bytes", space.usableBytes());
+        figures.put(Condition.STORED_BYTES, catalog.sum(file -> file.sizeBytes));
+        figures.put(Condition.FREE_BYTES, space.usableBytes());
         figures.put("journal_commits", journal.commits());
         figures.put("damaged_files_found", catalog.damageFound());
         return figures;

@@ -4,6 +4,7 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.Set;
 
@@ -47,7 +48,8 @@ public final class Cleanup {
         List<Status.NodeView> nodes = status.nodes().stream()
                 .filter(node -> node.role().equals(role.label()))
                 .toList();
-        long bytes = Gauges.figures(nodes, "stored_bytes").values().stream().reduce(0L, Long::sum);
+        long bytes =
+                Gauges.figures(nodes, Condition.STORED_BYTES).values().stream().reduce(0L, Long::sum);
         return (double) bytes / Math.clamp(nodes.size(), 1, 3);
     }
 }

@@ -4,6 +4,7 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.load.Traffic;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.runtime.Condition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,7 @@ public final class Gauges {
                     .collect(Collectors.groupingBy(Status.NodeView::role))
                     .forEach((role, nodes) -> cpuMicros
                             .computeIfAbsent(role, absent -> new Counter())
-                            .sample(askedS, figures(nodes, "cpu_micros")));
+                            .sample(askedS, figures(nodes, Condition.CPU_MICROS)));
             Map<String, Long> putsAndLists = figures(status.nodes(), "object_puts");
             figures(status.nodes(), "object_lists")
                     .forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
