@@ -40,7 +40,9 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         boolean small = cores <= FEW_CORES || weight(role) == 1;
         long mostMib = heapMib(role, cluster, MAX_MIB_PER_WEIGHT);
         long usualMib = heapMib(role, cluster, USUAL_MIB_PER_WEIGHT);
-        boolean reserves = cluster.reserveMemory() && !small && chosen.stream().noneMatch(o -> o.startsWith("-Xmx"));
+        // The sizes here fit the heap that is worked out here. With a smaller one, the JVM refuses some of them.
+        boolean sized = !small && chosen.stream().noneMatch(option -> option.startsWith("-Xmx"));
+        boolean reserves = cluster.reserveMemory() && sized;
         // G1 would touch what it adds to a heap with every thread stopped. What an indexer needs depends on its data.
         options.add("-Xmx" + (reserves && role != Role.INDEXER ? usualMib : mostMib) + "m");
         if (reserves) {
@@ -51,25 +53,30 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         }
         options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role, usualMib));
+            options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role));
+            options.addAll(sized ? collectorSizes(role, usualMib) : List.of());
         }
         options.addAll(chosen);
         return options;
     }
 
     /** An indexer keeps each changed document for about a second, and a collector that pauses would copy them all. */
-    private static List<String> collector(Role role, long usualMib) {
+    private static List<String> collector(Role role) {
         return role == Role.INDEXER
-                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-XX:SoftMaxHeapSize=" + usualMib + "m")
+                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2")
                 : List.of(
                         "-XX:+UseG1GC",
                         "-XX:MaxGCPauseMillis=10",
                         "-XX:ParallelGCThreads=4",
-                        "-XX:MaxNewSize=" + usualMib / 2 + "m",
-                        "-XX:NewSize=" + usualMib / 4 + "m",
                         // Below half a region, a message of a megabyte or so is an ordinary allocation.
                         "-XX:G1HeapRegionSize=4m",
                         "-XX:MaxTenuringThreshold=1");
+    }
+
+    private static List<String> collectorSizes(Role role, long usualMib) {
+        return role == Role.INDEXER
+                ? List.of("-XX:SoftMaxHeapSize=" + usualMib + "m")
+                : List.of("-XX:MaxNewSize=" + usualMib / 2 + "m", "-XX:NewSize=" + usualMib / 4 + "m");
     }
 
     /** The heaps together may take half of the machine, and leave the rest to buffers and the page cache. */
