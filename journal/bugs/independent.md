@@ -6,3 +6,5 @@
 | The bundled store acknowledged and dropped a PUT whose size and CRC32C equalled those of the key's present object. All files that end in their own CRC collide like that. The log never gives a key new contents, so only other S3 clients could meet it | Review | `ReplicationTest.otherContentsWithTheSameSizeAndChecksumAreStillWritten` |
 | The manual said that an empty page means that the tail is reached. A writer that wakes from a pause answers so until it hears that it was replaced. The manual was mended: confirming each empty page would stop reads at the tail whenever the metadata store is down | The judge, on a paused writer | None, since the product is unchanged |
 | The test for two sealers dropped the write before any broker had it, so both found the same tail | Review | `RivalOwnersTest` asserts that the tails differ, in each direction |
+| On a machine with more than four cores, `up` failed if `SHARDLOG_NODE_OPTS` gave a smaller heap than the indexers' usual one, because the collector's sizes were still worked out for the usual heap | The recorder's first `up` | `JvmOptionsTest` starts a JVM with the options |
+| Adding drains had loosened three checks. The simulator's `History` no longer compared a position's backend, `ChainWatch` let any segment change backend by naming a copy, and the metadata's fixture test no longer compared the version, settings, order id or list of members | Review | They do again, and a copy must stand for one ended segment |

@@ -38,6 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 final class StoredFormatFixtureTest {
     private static final long FAR = 1L << 33;
+    /** Enough further commands to make the member take a snapshot. */
+    private static final int PADDING = 200;
+
     private static final SegmentId FIRST = new SegmentId(0, 1, 0);
     private static final SegmentId SECOND = new SegmentId(0, 1, 1);
     private static final SegmentId THIRD = new SegmentId(0, 1, 2);
@@ -96,10 +99,18 @@ final class StoredFormatFixtureTest {
         rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());
 
-        assertThat(state.settings().expected()).containsOnlyKeys("w1", "b1");
-        assertThat(state.order().version()).isEqualTo(1);
-        assertThat(state.members())
-                .containsEntry("w1", member("w1", Role.WRITER, "").with(5, Liveness.DOWN));
+        assertThat(state.version()).isEqualTo(1 + HISTORY.size() + (kind.equals("snapshot") ? PADDING : 0));
+        assertThat(state.settings())
+                .usingRecursiveComparison()
+                .ignoringFields("expected")
+                .isEqualTo(Rig.CREATE.settings());
+        assertThat(state.settings().expected()).isEqualTo(Map.of("w1", Role.WRITER, "b1", Role.BROKER));
+        assertThat(state.order()).isEqualTo(new ClusterState.Order(1, 3));
+        assertThat(state.members().values())
+                .containsExactly(
+                        member("b1", Role.BROKER, "east"),
+                        member("b2", Role.BROKER, "west"),
+                        member("w1", Role.WRITER, "").with(5, Liveness.DOWN));
         assertThat(state.isLeaving("b2")).isTrue();
         assertThat(state.backends().values())
                 .containsExactly(
@@ -140,7 +151,7 @@ final class StoredFormatFixtureTest {
 
         node.kill();
         rig.start(0, node.disk());
-        for (int padding = 0; padding < 200; padding++) {
+        for (int padding = 0; padding < PADDING; padding++) {
             rig.world.await(client.commit(new Command.Fence(9)));
         }
         save(node.disk(), Path.of(arguments[0], "format-1.snapshot.log"));

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 public final class ChainWatch implements Consumer<ClusterState> {
     private final Map<Long, ClusterState> byVersion = new HashMap<>();
     private final Map<SegmentId, String> backends = new HashMap<>();
+    private final Map<SegmentId, SegmentId> originals = new HashMap<>();
     private final Map<SegmentId, Segment> segments = new HashMap<>();
 
     @Override
@@ -37,6 +38,15 @@ public final class ChainWatch implements Consumer<ClusterState> {
                                     .equals(segment.backend())
                             && (segment.end() == null || segment.end().equals(first.end())),
                     "a segment has one end and one backend",
+                    shard,
+                    segment.start());
+            History.check(
+                    segment.copy() == null
+                            || (segment.end() != null
+                                    && originals
+                                            .computeIfAbsent(segment.copy(), id -> segment.id())
+                                            .equals(segment.id())),
+                    "a copy stands for one ended segment",
                     shard,
                     segment.start());
         }

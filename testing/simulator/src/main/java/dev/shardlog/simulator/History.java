@@ -3,6 +3,8 @@ package dev.shardlog.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
@@ -43,6 +45,7 @@ public final class History {
     private final int shards;
     private final List<Sent> sent = new ArrayList<>();
     private final Map<Integer, Long> positions = new HashMap<>();
+    private final Map<SegmentId, String> backends = new HashMap<>();
     private final Set<Integer> acked = new HashSet<>();
     private final List<NavigableMap<Long, Slot>> logs = new ArrayList<>();
     private final long[] ackedUntil;
@@ -73,8 +76,12 @@ public final class History {
             check(record.position() == expected++, "a reader never skips", shard, record.position());
             Slot slot = place(record.write(), shard, record.position(), record.timestamp());
             if (labelled) {
-                String label = page.segment().id().toString();
-                // A drain moves a segment under a new name, and its place in the chain stays.
+                // A drain moves a segment under a new name. Its place in the chain stays, and so does each name's
+                // backend.
+                Segment segment = page.segment();
+                String label = segment.id().toString();
+                String backend = backends.computeIfAbsent(segment.storedAs(), id -> segment.backend());
+                check(backend.equals(segment.backend()), "one backend holds it", shard, record.position());
                 check(slot.label == null || slot.label.equals(label), "one segment holds it", shard, record.position());
                 slot.label = label;
             }
