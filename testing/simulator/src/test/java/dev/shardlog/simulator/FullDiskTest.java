@@ -33,10 +33,9 @@ class FullDiskTest {
                 >= 2;
     }
 
-    private CompletableFuture<List<Ack>> write(int shard) {
+    private CompletableFuture<List<Ack>> write(int shard, int bytes) {
         ProducerId producer = ProducerId.issue(scene.app);
-        List<Write> writes =
-                List.of(scene.history.newWrite(producer.hashCode(), scene.clients.idIn(shard), WRITE_BYTES));
+        List<Write> writes = List.of(scene.history.newWrite(producer.hashCode(), scene.clients.idIn(shard), bytes));
         return scene.app
                 .retry(
                         Duration.ofMillis(500),
@@ -56,11 +55,11 @@ class FullDiskTest {
         List<CompletableFuture<List<Ack>>> writes = new ArrayList<>();
         while (!areFull()) {
             assertThat(writes).as("the writes that it takes to fill the disks").hasSizeLessThan(1000);
-            writes.add(write(writes.size() % 2));
+            writes.add(write(writes.size() % 2, WRITE_BYTES));
             scene.runMillis(50);
         }
-        // A broker at its limit still finds a little room, as it drops spare files. This is more than that.
-        IntStream.range(0, 20).forEach(more -> writes.add(write(0)));
+        // A broker at its limit still finds room as it drops spare files and padding, but never a whole disk of it.
+        IntStream.range(0, 20).forEach(more -> writes.add(write(0, CAPACITY_BYTES / 20)));
         scene.runMillis(15_000);
 
         assertThat(writes.stream().allMatch(CompletableFuture::isDone))
