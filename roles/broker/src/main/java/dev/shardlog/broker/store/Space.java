@@ -20,6 +20,7 @@ final class Space {
     private final Worker worker;
     private long wantedNs;
     private long freeBytes;
+    private long reserveBytes;
     private boolean full;
     private boolean busy;
 
@@ -28,6 +29,7 @@ final class Space {
         this.disk = disk;
         this.catalog = catalog;
         this.tuning = tuning;
+        this.reserveBytes = tuning.reserveBytes();
         this.worker = loop.worker("space");
         this.wantedNs = loop.nowNs();
     }
@@ -38,13 +40,13 @@ final class Space {
 
     /** What new writes may still fill; 0 while they are refused. */
     long usableBytes() {
-        return full ? 0 : Math.max(1, freeBytes - tuning.reserveBytes());
+        return full ? 0 : Math.max(1, freeBytes - reserveBytes);
     }
 
     /** Takes a measurement. Leaving the full state needs a margin, so that it does not flap. */
     void measured(long bytes) {
         freeBytes = bytes;
-        full = freeBytes < tuning.reserveBytes() + (full ? tuning.reserveBytes() / 4 : 0);
+        full = freeBytes < reserveBytes + (full ? reserveBytes / 4 : 0);
     }
 
     void grow(DataFile file, long sizeBytes) {
@@ -68,6 +70,12 @@ final class Space {
     }
 
     void tend() {
+        // Freeing the dead part of a file takes room for a copy of the rest, and merged files are large.
+        int largestBytes = catalog.files().values().stream()
+                .mapToInt(file -> file.grouped ? file.framesEnd : 0)
+                .max()
+                .orElse(0);
+        reserveBytes = tuning.reserveBytes() + Math.max(0, largestBytes - tuning.fileBytes());
         if (busy) {
             return;
         }

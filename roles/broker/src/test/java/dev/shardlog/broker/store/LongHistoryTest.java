@@ -90,6 +90,20 @@ class LongHistoryTest {
     }
 
     @Test
+    void aFullDiskStillHasRoomToFreePartOfAMergedFile() {
+        fill(0, 16);
+        world.runFor(SETTLED);
+        disk.setCapacity(disk.usedBytes() + (1 << 20));
+        for (int number = 1; !store.isFull(); number++) {
+            fill(number, 1);
+            world.runFor(SETTLED);
+        }
+        dead.add(new SegmentId(0, 1, 0));
+        dead.add(new SegmentId(1, 1, 0));
+        world.runUntil(SETTLED, "room for appends", () -> !store.isFull());
+    }
+
+    @Test
     void lookingForDeadSegmentsCostsTheSameHoweverManyAreHeld() {
         List<Block> blocks = IntStream.range(0, 10_000)
                 .mapToObj(number -> Block.of(new SegmentId(0, 1, number), 0, 1, new byte[1]))
