@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The sizes and periods of a shard's log.
  *
- * @param producers how many producers a shard remembers; it also remembers half as many idempotency keys
+ * @param producers how many producers a shard remembers at least, with room for a quarter more; it also remembers half as many idempotency keys
  * @param producerIdle how long it remembers one that sends it nothing
  * @param checkpointEveryBytes the least that is logged between checkpoints, and so about what a takeover replays
  */

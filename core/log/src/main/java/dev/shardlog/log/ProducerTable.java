@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +114,7 @@ final class ProducerTable {
     }
 
     private boolean hasManyProducers() {
-        return histories.size() > tuning.producers() * 7L / 8;
+        return histories.size() > tuning.producers() * 9L / 8;
     }
 
     private int maxKeys() {
@@ -129,20 +128,26 @@ final class ProducerTable {
     void forget(long released, long nowMicros) {
         long idleSince = nowMicros - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
         forgetKeys(released, nowMicros);
-        int keep = hasManyProducers() ? tuning.producers() * 3 / 4 : Integer.MAX_VALUE;
-        histories.entrySet().stream()
-                .filter(known -> known.getValue().getLast().position < released)
-                .filter(known -> known.getKey().issuedMicros() < nowMicros)
-                .filter(known -> keep != Integer.MAX_VALUE || known.getValue().getLast().timestamp < idleSince)
-                .sorted(Comparator.comparingLong(known -> known.getValue().getLast().position))
-                .toList()
-                .forEach(known -> {
-                    if (histories.size() > keep || known.getValue().getLast().timestamp < idleSince) {
-                        watermarkMicros =
-                                Math.max(watermarkMicros, known.getKey().issuedMicros() + 1);
-                        histories.remove(known.getKey());
-                    }
-                });
+        long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept() : 0;
+        histories.entrySet().removeIf(known -> {
+            Receipt last = known.getValue().getLast();
+            long issuedMicros = known.getKey().issuedMicros();
+            boolean goes = (last.position < crowdedBelow || last.timestamp < idleSince)
+                    && last.position < released
+                    && issuedMicros < nowMicros;
+            if (goes) {
+                watermarkMicros = Math.max(watermarkMicros, issuedMicros + 1);
+            }
+            return goes;
+        });
+    }
+
+    private long lastPositionOfIdlestKept() {
+        long[] positions = histories.values().stream()
+                .mapToLong(history -> history.getLast().position)
+                .toArray();
+        Arrays.sort(positions);
+        return positions[positions.length - tuning.producers()];
     }
 
     /** A key is never forgotten early. A table that is full of them refuses new ones instead. */
@@ -204,7 +209,7 @@ final class ProducerTable {
     }
 
     private boolean isFull(ProducerId newcomer) {
-        return tableOf(newcomer).size() >= (newcomer.isKey() ? maxKeys() : tuning.producers());
+        return tableOf(newcomer).size() >= (newcomer.isKey() ? maxKeys() : tuning.producers() * 5L / 4);
     }
 
     private Map<ProducerId, ArrayDeque<Receipt>> tableOf(ProducerId producer) {

@@ -98,8 +98,22 @@ class ProducerTableTest {
     }
 
     @Test
+    void theLatestProducersUpToTheLimitAreAlwaysRemembered() {
+        for (int made = 0; made < 30; made++) {
+            table.add(entry(new ProducerId(made, made), 1, 0), made, 200).released();
+            table.forget(made + 1, 300);
+            for (int latest = Math.max(0, made + 1 - TUNING.producers()); latest <= made; latest++) {
+                assertThat(table.match(entry(new ProducerId(latest, latest), 1, 0)))
+                        .isInstanceOf(ProducerTable.Resend.class);
+            }
+        }
+        assertThat(table.match(entry(new ProducerId(19, 19), 1, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
+    }
+
+    @Test
     void aTableFullOfPendingProducersRefusesNewOnes() {
-        IntStream.range(0, 8).forEach(n -> table.add(entry(new ProducerId(n, n), 1, 0), n, 200));
+        IntStream.range(0, 10).forEach(n -> table.add(entry(new ProducerId(n, n), 1, 0), n, 200));
         table.forget(0, 300);
         assertThat(table.match(entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
     }
