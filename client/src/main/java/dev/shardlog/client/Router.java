@@ -206,6 +206,10 @@ public final class Router {
         if (!lane.scheduled) {
             lane.scheduled = true;
             scheduled.addLast(lane);
+            // With nothing under way, the caller is most likely waiting for this answer before it sends more.
+            if (calls.isEmpty()) {
+                flush.hurry();
+            }
             flush.request();
         }
     }

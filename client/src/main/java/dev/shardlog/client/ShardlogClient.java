@@ -14,6 +14,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,9 @@ public final class ShardlogClient implements AutoCloseable {
     private final EventLoop loop;
     private final Router router;
     private final Queue<Producer> producers = new ConcurrentLinkedQueue<>();
+
+    /** Closed producers are swept out only each time the list has doubled, so that making one costs the same however many there are. */
+    private final AtomicInteger untilSweep = new AtomicInteger(1);
 
     private ShardlogClient(HttpApi http, Routes routes, Credentials credentials) {
         this.http = http;
@@ -66,7 +70,10 @@ public final class ShardlogClient implements AutoCloseable {
 
     /** Producers are cheap, and those of one client share its messages. */
     public Producer newProducer(ProducerOptions options) {
-        producers.removeIf(Producer::hasFailed);
+        if (untilSweep.decrementAndGet() == 0) {
+            producers.removeIf(Producer::hasFailed);
+            untilSweep.set(producers.size() + 1);
+        }
         Producer producer = new Producer(loop, router, options);
         producers.add(producer);
         return producer;

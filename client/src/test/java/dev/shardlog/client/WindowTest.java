@@ -59,6 +59,18 @@ class WindowTest {
         assertThat(backlog.getFirst()).isNotDone();
     }
 
+    @Test
+    void aLoneWriteDoesNotLingerBehindTheLastOne() {
+        writer.execute(() -> stall.complete(this));
+        world.await(Futures.all(backlog));
+        world.await(append(1));
+        long before = producer.attempts();
+        CompletableFuture<List<Ack>> next = append(1);
+        world.runFor(Duration.ofNanos(10_000));
+        assertThat(producer.attempts()).isEqualTo(before + 1);
+        assertThat(world.await(next)).hasSize(1);
+    }
+
     private CompletableFuture<List<Ack>> append(int shard) {
         String id = IntStream.iterate(0, n -> n + 1)
                 .mapToObj(Integer::toString)
