@@ -7,13 +7,26 @@ import tools.jackson.databind.JsonNode;
 
 /** An error in OpenSearch's shape, and the only place where a {@link Failure} becomes a status or the reverse. */
 public record ApiError(Detail error, int status) {
+    private static final int KEPT_AT_EACH_END = 1000;
+
     /** What went wrong. OpenSearch's clients look for {@code root_cause}, so it repeats the type and the reason. */
     public record Detail(List<Cause> rootCause, String type, String reason) {}
 
     public record Cause(String type, String reason) {}
 
     public static ApiError of(int status, String type, String reason) {
-        return new ApiError(new Detail(List.of(new Cause(type, reason)), type, reason), status);
+        String brief = shortened(reason);
+        return new ApiError(new Detail(List.of(new Cause(type, brief)), type, brief), status);
+    }
+
+    /** A reason may quote megabytes of its request. What explains the quotation stands before or after it. */
+    private static String shortened(String reason) {
+        if (reason.codePointCount(0, reason.length()) <= 2 * KEPT_AT_EACH_END) {
+            return reason;
+        }
+        return reason.substring(0, reason.offsetByCodePoints(0, KEPT_AT_EACH_END))
+                + "..."
+                + reason.substring(reason.offsetByCodePoints(reason.length(), -KEPT_AT_EACH_END));
     }
 
     public static ApiError of(Failure failure) {

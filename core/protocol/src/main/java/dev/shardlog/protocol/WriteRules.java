@@ -10,6 +10,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -105,6 +106,8 @@ public final class WriteRules {
             if (parser.nextToken() != null) {
                 throw invalid(write, "text follows the end of doc");
             }
+        } catch (StreamConstraintsException beyond) {
+            throw invalid(write, beyond.getOriginalMessage().replaceFirst(", from `.*`", ""));
         } catch (JacksonException malformed) {
             throw invalid(write, "malformed JSON: " + malformed.getOriginalMessage());
         }

@@ -57,8 +57,8 @@ final class LoadCommand extends Action {
     @Option(
             names = "--delimiter",
             paramLabel = "CHAR",
-            description = "Separates the cells of CSV (default: told from the first rows).")
-    private @Nullable Character delimiter;
+            description = "Separates the cells of CSV; \\t is a tab (default: told from the first rows).")
+    private @Nullable String delimiter;
 
     @Option(
             names = "--header-line",
@@ -72,7 +72,10 @@ final class LoadCommand extends Action {
     @Override
     void run(PrintWriter out) throws IOException {
         WriteRules.checkIndex(index);
-        DocumentFile documents = new DocumentFile(file, new ReadOptions(idField, charset(), delimiter, headerLine));
+        if (headerLine < 0) {
+            throw Failure.invalid("--header-line counts from 1, so it cannot be " + headerLine);
+        }
+        DocumentFile documents = new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine));
         Loader.Progress done = dryRun
                 ? new Loader(writes -> print(writes, out), index, documents, new Report(null)).run()
                 : load(documents, out);
@@ -83,6 +86,17 @@ final class LoadCommand extends Action {
         if (done.loaded() == 0) {
             throw Failure.invalid(file + " holds no documents");
         }
+    }
+
+    private @Nullable Character delimiter() {
+        if (delimiter == null) {
+            return null;
+        }
+        String meant = delimiter.replace("\\t", "\t");
+        if (meant.length() != 1) {
+            throw Failure.invalid("--delimiter takes one character, or \\t for a tab, not '" + delimiter + "'");
+        }
+        return meant.charAt(0);
     }
 
     private Charset charset() {

@@ -4,6 +4,8 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -60,9 +62,18 @@ public final class Shardlog {
     static CommandLine commandLine() {
         return new CommandLine(new Shardlog())
                 .registerConverter(Role.class, Role::labelled)
+                .registerConverter(URI.class, Shardlog::url)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Shardlog::wrongUsage)
                 .setExecutionExceptionHandler(Shardlog::failed);
+    }
+
+    private static URI url(String word) {
+        try {
+            return new URI(word);
+        } catch (URISyntaxException malformed) {
+            throw new CommandLine.TypeConversionException("'" + word + "' is not a URL such as http://127.0.0.1:9200");
+        }
     }
 
     private static int wrongUsage(ParameterException wrong, String[] words) {
@@ -87,7 +98,7 @@ public final class Shardlog {
             case IOException other -> String.valueOf(other.getMessage());
             default -> throw error;
         };
-        command.getErr().println("shardlog: " + why);
+        ("shardlog: " + why).lines().map(Action::visible).forEach(command.getErr()::println);
         return CommandLine.ExitCode.SOFTWARE;
     }
 }
