@@ -9,9 +9,11 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 final class Replicas {
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final long LEAST_RETRY_NS = Duration.ofMillis(100).toNanos();
+    private static final long MOST_RETRY_NS = Duration.ofMillis(1500).toNanos();
     private static final long LEAST_HEDGE_NS = Duration.ofMillis(25).toNanos();
     private static final long MOST_HEDGE_NS = Duration.ofMillis(500).toNanos();
     /**
@@ -91,6 +94,9 @@ final class Replicas {
         private final long startNs = loop.nowNs();
         private final Loop.Timer deadline;
         private Loop.Timer hedge = () -> {};
+        /** The replicas that have refused, and wait for their turn to be asked again. */
+        private final Deque<String> refusers = new ArrayDeque<>();
+
         private String lastRefusal = "no answer in time";
         private int asked;
 
@@ -137,7 +143,26 @@ final class Replicas {
                 lastRefusal = failure.getMessage();
                 failedAtNs.put(indexer, loop.nowNs());
                 askNext();
-                loop.schedule(RETRY_PAUSE, () -> ask(indexer, true));
+                refusers.addLast(indexer);
+                if (refusers.size() == 1) {
+                    retryLater();
+                }
+            });
+        }
+
+        /**
+         * One replica at a time, and the more seldom the longer the request has waited. Otherwise refusing the backlog takes
+         * all of a replica's loop, and it never reads the log that would end its refusals.
+         */
+        private void retryLater() {
+            long pauseNs = (long) (Math.min(loop.nowNs() - startNs, MOST_RETRY_NS)
+                    * loop.random().nextDouble(0.5, 1));
+            loop.schedule(Duration.ofNanos(Math.max(LEAST_RETRY_NS, pauseNs)), () -> {
+                String indexer = refusers.removeFirst();
+                if (!refusers.isEmpty()) {
+                    retryLater();
+                }
+                ask(indexer, true);
             });
         }
 
