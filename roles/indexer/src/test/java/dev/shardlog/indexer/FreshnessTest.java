@@ -11,6 +11,7 @@ import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -45,6 +46,22 @@ class FreshnessTest {
         assertThat(counts)
                 .allSatisfy(count ->
                         assertThat(rig.await(count).get("count").intValue()).isOne());
+    }
+
+    @Test
+    void replicasThatBothLagAreAskedAgainOneAtATime() {
+        rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
+        rig.world.runFor(Duration.ofSeconds(5));
+        AtomicInteger asked = new AtomicInteger();
+        rig.world.wires().drop(message -> {
+            if (message.from().equals("gateway") && message.to().startsWith("indexer")) {
+                asked.incrementAndGet();
+            }
+            return false;
+        });
+        assertThat(rig.count("shop", ALL)).isOne();
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(asked).as("two refusals and one answer").hasValue(3);
     }
 
     @Test
