@@ -8,3 +8,5 @@
 | The test for two sealers dropped the write before any broker had it, so both found the same tail | Review | `RivalOwnersTest` asserts that the tails differ, in each direction |
 | On a machine with more than four cores, `up` failed if `SHARDLOG_NODE_OPTS` gave a smaller heap than the indexers' usual one, because the collector's sizes were still worked out for the usual heap | The recorder's first `up` | `JvmOptionsTest` starts a JVM with the options |
 | Adding drains had loosened three checks. The simulator's `History` no longer compared a position's backend, `ChainWatch` let any segment change backend by naming a copy, and the metadata's fixture test no longer compared the version, settings, order id or list of members | Review | They do again, and a copy must stand for one ended segment |
+| **A search or a get through an alias could answer with nothing, or part of an index, and status 200.** It had resolved the alias just before a swap, and reached the replicas after the old index was dropped | Review, after listing the promise that a swap takes one moment | `DeletingTest.aSearchThatASwapOvertook…` and `aGetThatASwapOvertook…` |
+| A resend with an idempotency key got 404 in place of its 201, if the index had been deleted and the replica had replayed the write since. The deleted index's mapping, which decides a write's outcome, was removed at once | Review | `OutcomesTest.aKeyedOutcomeIsTheSameOnReplicasThatReplayItAfterItsIndexWasDeleted` |

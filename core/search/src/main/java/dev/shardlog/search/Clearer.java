@@ -1,11 +1,13 @@
 package dev.shardlog.search;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
@@ -20,14 +22,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes deletions: it logs a drop in every shard, and then removes the old mapping. The node that began one does
+ * Finishes deletions: it logs a drop in every shard, and then retires the old mapping. The node that began one does
  * this at once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
  */
 final class Clearer {
     private static final Duration PATROL = Duration.ofSeconds(3);
     private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
+    private static final int SWEPT_VALUES = 4096;
 
     private final Access access;
     private final IndexClient.Log log;
@@ -49,6 +53,7 @@ final class Clearer {
             }
         }
         seenBefore = seen;
+        sweep(access.metadata.state());
     }
 
     /** One attempt. It does nothing to a name that needs no clearing. */
@@ -87,18 +92,33 @@ final class Clearer {
                         : log.append(ProducerId.issue(access.loop), 1, drops, APPEND_PATIENCE));
     }
 
+    /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
     private Command.Put finish(String name, String scope, long clearingVersion) {
-        ClusterState state = access.metadata.state();
         String guard = Mappings.INDEXES + scope;
-        Stored mapping = state.values().get(guard);
-        List<String> removals =
-                new ArrayList<>(Mappings.storedFields(state, scope).keySet());
-        removals.add(guard);
-        removals.add(Names.CLEARING + name);
+        long untilMicros = access.loop.wallMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         return new Command.Put(
-                new TreeMap<>(
-                        Map.of(Names.CLEARING + name, clearingVersion, guard, mapping == null ? 0 : mapping.version())),
-                Map.of(),
-                removals);
+                Map.of(Names.CLEARING + name, clearingVersion),
+                access.metadata.state().values().containsKey(guard)
+                        ? Map.of(Names.RETIRED + scope, Wire.encode(untilMicros))
+                        : Map.of(),
+                List.of(Names.CLEARING + name));
+    }
+
+    /** Removes the retired mappings whose time is up. If another node is first, this commit loses and changes nothing. */
+    private void sweep(ClusterState state) {
+        Map<String, Long> expected = new TreeMap<>();
+        List<String> removals = new ArrayList<>();
+        state.values(Names.RETIRED).forEach((key, until) -> {
+            if (removals.size() < SWEPT_VALUES && Wire.decode(until.bytes(), Long.class) <= access.loop.wallMicros()) {
+                String scope = key.substring(Names.RETIRED.length());
+                String guard = Mappings.INDEXES + scope;
+                expected.put(guard, requireNonNull(state.values().get(guard)).version());
+                removals.addAll(List.of(key, guard));
+                removals.addAll(Mappings.storedFields(state, scope).keySet());
+            }
+        });
+        if (!removals.isEmpty()) {
+            access.loop.detach(access.metadata.commit(new Command.Put(expected, Map.of(), removals)));
+        }
     }
 }

@@ -9,6 +9,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.util.Collection;
 import java.util.List;
@@ -52,10 +53,16 @@ public final class DocumentClient {
     }
 
     private CompletableFuture<Got> resolveAndGet(String name, String id) {
-        return access.persist(() -> access.view()
-                        .thenApply(view ->
-                                access.mappings.resolve(view.state(), name).name()))
-                .thenCompose(index -> ask(index, id).thenApply(found -> new Got(index, found.document())));
+        return access.persist(() -> access.view().thenCompose(view -> {
+            String index = access.mappings.resolve(view.state(), name).name();
+            return ask(index, id).thenApply(found -> {
+                // Either the index has been deleted since, and an alias may stand for another, or it is very new.
+                if (!found.indexExists()) {
+                    throw Failure.retryable("the replica that was asked has no index [" + index + "]");
+                }
+                return new Got(index, found.document());
+            });
+        }));
     }
 
     private CompletableFuture<Messages.Found> ask(String index, String id) {

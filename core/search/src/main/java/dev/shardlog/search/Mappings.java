@@ -3,6 +3,7 @@ package dev.shardlog.search;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ public final class Mappings {
     static final String INDEXES = "indexes/";
 
     private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
+    private final Map<String, Integer> dropped = new ConcurrentHashMap<>();
 
     /** The mapping as of this state or a later one, or null if the state has no such index. */
     public @Nullable Mapping find(ClusterState state, String index) {
@@ -46,6 +48,21 @@ public final class Mappings {
         Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields));
         decoded.put(index, mapping);
         return mapping;
+    }
+
+    /** Tells of a drop in the log, which a replica may read before it hears from the metadata. */
+    public void noteDrop(String name, int generation) {
+        dropped.merge(name, generation, Math::max);
+    }
+
+    /** Fails as {@code GONE} if some shard here may have lost the documents of this scope to a drop. */
+    public void requireNotDropped(ClusterState state, String scope) {
+        String name = Names.nameOf(scope);
+        int generation = Names.generationOf(scope);
+        if (generation <= dropped.getOrDefault(name, -1)
+                || generation < Names.of(state, name).generation()) {
+            throw new Failure(Failure.Kind.GONE, "[" + name + "] was deleted during the request");
+        }
     }
 
     /** The one index that a name or an alias stands for. */

@@ -43,7 +43,7 @@ final class NameChange {
         if (Names.isIndex(state, index)) {
             throw Failure.invalid("index [" + index + "] already exists").as("resource_already_exists_exception");
         }
-        if (state.values(Mappings.INDEXES).size() >= MAX_INDEXES) {
+        if (state.values(Mappings.INDEXES).size() - state.values(Names.RETIRED).size() >= MAX_INDEXES) {
             throw Failure.invalid("the cluster has " + MAX_INDEXES + " indexes, which is the limit");
         }
         writes.putAll(mappings.extend(state, scope, fields).writes());

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * names/NAME       a {@link Name}, kept for good
  * clearing/NAME    the producer of the drops, while some shard may still lack the one that began this generation
+ * retired/SCOPE    when, in microseconds, the mapping of a deleted index may go
  * names-turn       empty; rewritten with each change to those, so that changes take turns
  * </pre>
  */
@@ -33,6 +34,7 @@ public final class Names {
             "the cluster has used " + MAX_NAMES + " names of indexes and aliases, which is the limit";
     static final String NAMES = "names/";
     static final String CLEARING = "clearing/";
+    static final String RETIRED = "retired/";
     private static final String TURN = "names-turn";
 
     /** @param targets empty unless it is an alias */
@@ -53,7 +55,7 @@ public final class Names {
         return mark < 0 ? scope : scope.substring(0, mark);
     }
 
-    private static int generationOf(String scope) {
+    static int generationOf(String scope) {
         int mark = scope.indexOf('#');
         return mark < 0 ? 0 : Integer.parseInt(scope.substring(mark + 1));
     }

@@ -19,6 +19,8 @@ public final class Searching {
     /** A guess at the work of merging and wording a hit, besides its source. */
     private static final int BYTES_PER_HIT = 64;
 
+    private static final int PLANS = 3;
+
     /** A state of the metadata, and whether it is known to reflect all that happened before the request. */
     record View(ClusterState state, boolean confirmed) {}
 
@@ -42,15 +44,36 @@ public final class Searching {
 
     /** @param indexes a list of names, aliases and patterns */
     public CompletableFuture<Reply> count(String indexes, SearchParameters parameters, byte[] body) {
-        return plan(indexes, parameters, body, SearchRequest::parseCount)
-                .thenCompose(plan -> scatter.search(plan.view().state(), plan.request(), parameters.preference())
-                        .thenApply(
-                                parts -> reply(Json.object().put("count", SearchRequest.total(parts)), plan.view())));
+        return replanning(
+                PLANS,
+                () -> plan(indexes, parameters, body, SearchRequest::parseCount)
+                        .thenCompose(plan -> scatter.search(
+                                        plan.view().state(), plan.request(), parameters.preference())
+                                .thenApply(parts ->
+                                        reply(Json.object().put("count", SearchRequest.total(parts)), plan.view()))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
     public CompletableFuture<Reply> search(String indexes, SearchParameters parameters, byte[] body) {
         long startNs = loop.nowNs();
+        return replanning(PLANS, () -> search(indexes, parameters, body, startNs));
+    }
+
+    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. */
+    private static CompletableFuture<Reply> replanning(int plans, Supplier<CompletableFuture<Reply>> run) {
+        return run.get().exceptionallyCompose(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() != Failure.Kind.GONE) {
+                throw failure;
+            }
+            if (plans == 1) {
+                throw Failure.retryable(failure.getMessage());
+            }
+            return replanning(plans - 1, run);
+        });
+    }
+
+    private CompletableFuture<Reply> search(String indexes, SearchParameters parameters, byte[] body, long startNs) {
         return plan(indexes, parameters, body, SearchRequest::parse).thenCompose(plan -> {
             Search search = plan.request().search();
             return attempt(plan, search, parameters, startNs)
@@ -61,7 +84,7 @@ public final class Searching {
                                         // If so many buckets pass a limit, the first answer stands, with its error
                                         // bounds.
                                         Failure failure = Failure.of(error);
-                                        if (failure.isPassing()) {
+                                        if (failure.isPassing() || failure.kind() == Failure.Kind.GONE) {
                                             throw failure;
                                         }
                                         return first;

@@ -90,7 +90,9 @@ final class Effects {
         Write write = turn.record().write();
         if (!write.op().isForDocument()) {
             if (write.op() == Op.DROP) {
-                turn.notes().drop(write.index(), Drops.generationOf(write));
+                int generation = Drops.generationOf(write);
+                turn.notes().drop(write.index(), generation);
+                mappings.noteDrop(write.index(), generation);
             }
             return Outcome.ACCEPTED;
         }

@@ -16,6 +16,7 @@ import dev.shardlog.search.Mappings;
 import dev.shardlog.search.Messages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
+import dev.shardlog.search.Search;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +63,8 @@ public final class Indexer {
         network.serve(
                 Messages.SearchPartitions.class,
                 search -> searchable(search.targets(), search.evenIfLagging())
-                        .thenCompose(replicas -> searches.search(replicas, search.search(), search.statistics())));
+                        .thenCompose(replicas -> searches.search(replicas, search.search(), search.statistics()))
+                        .thenApply(parts -> unlessDropped(search.search(), parts)));
         network.serve(Messages.GetOutcomes.class, this::outcomes);
         network.serve(
                 Messages.HoldShard.class,
@@ -133,6 +135,14 @@ public final class Indexer {
                                 replicas.get(i).awaitSearchable(targets.get(i).floors()))
                         .toList())
                 .thenApply(reached -> replicas);
+    }
+
+    /** Checked afterwards, since a search that a drop has overtaken finds only part of its index, or nothing. */
+    private Messages.Parts unlessDropped(Search search, Messages.Parts parts) {
+        search.scopes()
+                .forEach(scope ->
+                        around.mappings().requireNotDropped(around.metadata().state(), scope.index()));
+        return parts;
     }
 
     private CompletableFuture<Messages.Outcomes> outcomes(Messages.GetOutcomes request) {

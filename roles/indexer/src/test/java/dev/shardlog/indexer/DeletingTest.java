@@ -4,9 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.search.DocumentClient;
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.Reply;
+import dev.shardlog.search.SearchParameters;
+import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -56,7 +64,9 @@ class DeletingTest {
         rig.restart("indexer-2", new MemoryFolders());
         rig.awaitReady();
         assertReplicasHold(10);
+        rig.world.runFor(Limits.KEY_LIFETIME.plusSeconds(10));
         assertThat(rig.state.values("fields/")).hasSize(1);
+        assertThat(rig.state.values("retired/")).isEmpty();
         assertThat(rig.document("shop", "id-3").version()).isOne();
         assertThat(rig.document("shop", "id-15")).isNull();
     }
@@ -108,6 +118,40 @@ class DeletingTest {
         rig.restart("indexer-2", new MemoryFolders());
         rig.awaitReady();
         assertReplicasHold(3);
+    }
+
+    @Test
+    void aSearchThatASwapOvertookFindsTheNewIndexAndNotTheEmptiedOne() {
+        Reply reply = overtakenBySwap(
+                Messages.SearchPartitions.class,
+                () -> rig.client.searching().count("shop", SearchParameters.NONE, "{}".getBytes(UTF_8)));
+        assertThat(Rig.JSON.readTree(reply.json()).get("count").intValue()).isEqualTo(8);
+    }
+
+    @Test
+    void aGetThatASwapOvertookFindsTheNewIndexAndNotTheEmptiedOne() {
+        DocumentClient.Got got = overtakenBySwap(
+                Messages.GetDocument.class, () -> rig.client.documents().get("shop", "id-0"));
+        assertThat(got.index()).isEqualTo("shop-2");
+        assertThat(got.document()).isNotNull();
+    }
+
+    /** Holds up a read of an alias until the index that it was resolved to has been replaced and dropped. */
+    private <T> T overtakenBySwap(Class<?> message, Supplier<CompletableFuture<T>> read) {
+        fill("shop-1", 4, "{\"v\":1}");
+        fill("shop-2", 8, "{\"v\":2}");
+        rig.refresh("shop-1");
+        aliases("{'add':{'index':'shop-1','alias':'shop'}}");
+        Wires.Rule held = rig.world.wires().hold(sent -> !sent.answer() && message.isInstance(sent.request()));
+        CompletableFuture<T> answer = read.get();
+        rig.world.runUntil(Duration.ofSeconds(5), "the read to reach both replicas", () -> held.hits() == 2);
+        held.stopMatching();
+
+        aliases("{'add':{'index':'shop-2','alias':'shop'}},{'remove_index':{'index':'shop-1'}}");
+        rig.world.runFor(Duration.ofSeconds(3));
+        assertThat(answer).isNotDone();
+        held.lift();
+        return rig.world.await(answer);
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.search.Conditions;
 import dev.shardlog.search.Outcome;
+import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -121,6 +122,21 @@ class OutcomesTest {
         rig.appendAll(List.of(write(Op.UPSERT, "{}", 0)));
         rebuildBoth();
         assertThat(outcomes(acks)).containsExactly("FORGOTTEN 0", "FORGOTTEN 0");
+    }
+
+    @Test
+    void aKeyedOutcomeIsTheSameOnReplicasThatReplayItAfterItsIndexWasDeleted() {
+        List<Ack> acks = rig.appendAll(List.of(write(Op.UPSERT, "{'n':1}", Conditions.KEYED)));
+        assertThat(outcomes(acks)).containsExactly("CREATED 1");
+        rig.nodes.values().forEach(SimNode::kill);
+        assertThat(rig.state.needed(acks.getFirst().shard()))
+                .as("what a snapshot covers")
+                .isZero();
+        rig.await(rig.indexes.delete("shop", false));
+
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.restart("indexer-2", new MemoryFolders());
+        assertThat(outcomes(acks)).containsExactly("CREATED 1");
     }
 
     private void rebuildBoth() {
