@@ -8,16 +8,19 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
 import java.lang.reflect.Type;
+import java.util.List;
 
 /**
  * The unit of the binary protocol.
  *
  * <pre>
- * | length 4 | version 1 | kind 1 | call 8 | name length 1 | name | body (CBOR) |
+ * | length 4 | version 1 | kind 1 | call 8 | attached 4 | name length 1 | name | body (CBOR) | arrays |
  * </pre>
  *
- * The length counts what follows it. A call's number is its dialer's choice, and 0 in the handshake. Only a request
+ * The length counts what follows it, and {@code attached} the body's large arrays. A call's number is its dialer's choice, and 0 in the handshake. Only a request
  * has a name: that of its class, from the module's package on, such as {@code protocol.Routes$Lookup}.
  */
 final class Frames {
@@ -29,9 +32,10 @@ final class Frames {
     static final byte ANSWER = 4;
     static final byte FAILURE = 5;
 
-    static final int HEADER_BYTES = 11;
+    static final int HEADER_BYTES = 15;
     static final int MAX_BYTES = Network.MAX_MESSAGE_BYTES + HEADER_BYTES + 255;
 
+    private static final int ATTACHED_AT = 10;
     private static final int FIRST_GUESS_BYTES = 512;
     private static final byte[] NO_NAME = {};
     private static final ClassValue<byte[]> NAMES = new ClassValue<>() {
@@ -53,6 +57,9 @@ final class Frames {
             if (HEADER_BYTES + nameLength(bytes) > length) {
                 throw Failure.invalid("a name that is longer than its frame");
             }
+            if (Integer.toUnsignedLong(Bytes.getInt(bytes, ATTACHED_AT)) > length - HEADER_BYTES - nameLength(bytes)) {
+                throw Failure.invalid("arrays that are longer than their frame");
+            }
         }
 
         byte kind() {
@@ -69,7 +76,8 @@ final class Frames {
 
         Object body(Type type) {
             int start = HEADER_BYTES + nameLength(bytes);
-            return Wire.decode(bytes, start, length - start, type);
+            int attached = Bytes.getInt(bytes, ATTACHED_AT);
+            return Wire.decode(bytes, start, length - start - attached, attached, type);
         }
 
         Failure failure() {
@@ -105,16 +113,29 @@ final class Frames {
     static ByteBuf encode(byte kind, long call, Object body) {
         byte[] name = kind == REQUEST ? NAMES.get(body.getClass()) : NO_NAME;
         ByteBuf frame = Sockets.BUFFERS.directBuffer(FIRST_GUESS_BYTES);
-        frame.writeInt(0).writeByte(VERSION).writeByte(kind).writeLong(call);
+        frame.writeInt(0).writeByte(VERSION).writeByte(kind).writeLong(call).writeInt(0);
         frame.writeByte(name.length).writeBytes(name);
-        Wire.encode(body, new ByteBufOutputStream(frame));
-        int length = frame.readableBytes() - Integer.BYTES;
+        List<byte[]> arrays = Wire.encode(body, new ByteBufOutputStream(frame));
+        long attached = 0;
+        for (byte[] array : arrays) {
+            attached += array.length;
+        }
+        long length = frame.readableBytes() - Integer.BYTES + attached;
         if (length > MAX_BYTES) {
             frame.release();
             throw new Failure(
                     Failure.Kind.TOO_LARGE,
                     "a message of " + length + " bytes; the limit is " + Network.MAX_MESSAGE_BYTES);
         }
-        return frame.setInt(0, length);
+        frame.setInt(0, (int) length).setInt(Integer.BYTES + ATTACHED_AT, (int) attached);
+        if (arrays.isEmpty()) {
+            return frame;
+        }
+        // The arrays are copied only when the socket takes them, so those that wait for a slow peer cost no more
+        // memory.
+        CompositeByteBuf whole =
+                Sockets.BUFFERS.compositeBuffer(1 + arrays.size()).addComponent(true, frame);
+        arrays.forEach(array -> whole.addComponent(true, Unpooled.wrappedBuffer(array)));
+        return whole;
     }
 }

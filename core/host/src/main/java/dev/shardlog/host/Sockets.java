@@ -29,7 +29,16 @@ import java.util.function.Supplier;
 
 /** Opens every socket, so that all have the same transport and options. */
 final class Sockets {
-    static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
+    /** Chunks of 16 MiB. A few large messages overflow the usual 4 MiB, and each extra chunk is cleared and then dropped. */
+    static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(
+            true,
+            1,
+            4,
+            8 << 10,
+            11,
+            PooledByteBufAllocator.defaultSmallCacheSize(),
+            PooledByteBufAllocator.defaultNormalCacheSize(),
+            false);
 
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int CONNECT_TIMEOUT_MS = 1000;

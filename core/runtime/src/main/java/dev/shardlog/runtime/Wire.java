@@ -3,6 +3,7 @@ package dev.shardlog.runtime;
 import java.io.OutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -28,6 +29,7 @@ public final class Wire {
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .annotationIntrospector(new NullRules())
+            .addModule(Attachments.module())
             .build();
 
     private static final ClassValue<Type> ANSWER_TYPES = new ClassValue<>() {
@@ -49,8 +51,13 @@ public final class Wire {
         return CBOR.writeValueAsBytes(value);
     }
 
-    public static void encode(Object value, OutputStream out) {
-        CBOR.writeValue(out, value);
+    /** Writes a message without its large arrays, and returns those, to be sent after it as they are. */
+    public static List<byte[]> encode(Object value, OutputStream out) {
+        List<byte[]> attached = new ArrayList<>(0);
+        CBOR.writer()
+                .withAttribute(Attachments.KEY, new Attachments.Outgoing(attached))
+                .writeValue(out, value);
+        return attached;
     }
 
     public static <T> T decode(byte[] bytes, Class<T> type) {
@@ -59,8 +66,17 @@ public final class Wire {
 
     /** Throws a {@link Failure} of kind {@code INVALID} unless the bytes hold such a value. */
     public static Object decode(byte[] bytes, int offset, int length, Type type) {
+        return decode(bytes, offset, length, 0, type);
+    }
+
+    /** Like the above, for a message that is followed by {@code attachedBytes} of its large arrays. */
+    public static Object decode(byte[] bytes, int offset, int length, int attachedBytes, Type type) {
         try {
-            Object value = CBOR.readValue(bytes, offset, length, CBOR.constructType(type));
+            Object value = attachedBytes == 0
+                    ? CBOR.readValue(bytes, offset, length, CBOR.constructType(type))
+                    : CBOR.readerFor(CBOR.constructType(type))
+                            .withAttribute(Attachments.KEY, ByteBuffer.wrap(bytes, offset + length, attachedBytes))
+                            .readValue(bytes, offset, length);
             if (value == null) {
                 throw Failure.invalid("an empty " + type.getTypeName());
             }

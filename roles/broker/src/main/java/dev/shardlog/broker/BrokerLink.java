@@ -89,7 +89,7 @@ final class BrokerLink {
         if (oldest != null
                 && exceeds(oldest, maxBacklogBytes, PATIENCE)
                 && (exceeds(oldest, BACKLOG_FACTOR_WHEN_AWAITED * maxBacklogBytes, PATIENCE_WHEN_AWAITED)
-                        || !oldest.parcel.isAwaited())) {
+                        || oldest.parcel.isConfirmed())) {
             cut(Failure.retryable(holder.name() + " fell behind: " + lastTrouble));
         }
     }

@@ -43,8 +43,12 @@ record Parcel(byte[] blocks, List<Mark> marks, List<SegmentId> closed) {
         return parcels;
     }
 
-    /** Whether a writer still waits for any of it. */
-    boolean isAwaited() {
-        return marks.stream().anyMatch(mark -> mark.appender().awaits(mark.tail()));
+    /**
+     * Whether two brokers have synced all of it. That a writer no longer waits for it is not the same: when every broker is
+     * behind, a cut abandons what none has confirmed, and that is no reason to give up on any of them.
+     */
+    boolean isConfirmed() {
+        return !marks.isEmpty()
+                && marks.stream().allMatch(mark -> mark.appender().hasConfirmed(mark.tail()));
     }
 }

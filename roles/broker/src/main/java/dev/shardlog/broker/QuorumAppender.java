@@ -74,8 +74,8 @@ final class QuorumAppender implements Loglet.Appender {
         return closed;
     }
 
-    boolean awaits(long tail) {
-        return !silent && durable < tail;
+    boolean hasConfirmed(long tail) {
+        return durable >= tail;
     }
 
     void forEachLink(Consumer<BrokerLink> action) {
