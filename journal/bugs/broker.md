@@ -5,3 +5,4 @@
 - A tail repair filled its holes one after another and gave up at the first lost message, so with a tenth of the messages lost a
   takeover could take over a minute. It now fills 16 side by side. Found when an unrelated change shifted a seed of
   `aTailFoundAmidAppendsAndLostMessagesCoversAllThatIsEverConfirmed`; 4 of its first 150 seeds failed before, and none does now.
+- Above capacity, giving up on one lagging broker made a writer give up on all three. A profile of an overloaded run found it; `BrokerPlacementTest.abandoningWhatNoBrokerHasConfirmedShunsNone`.

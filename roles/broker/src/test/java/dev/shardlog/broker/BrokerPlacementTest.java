@@ -114,6 +114,23 @@ class BrokerPlacementTest {
     }
 
     @Test
+    void abandoningWhatNoBrokerHasConfirmedShunsNone() {
+        Scene scene = new Scene();
+        Wires.Rule behind = scene.wires.hold(Wires.Message::answer);
+        TestAppender old = scene.open(SEGMENT);
+        old.appendBlocks(1);
+        scene.runMillis(4000);
+        old.close();
+        TestAppender next = scene.open(new SegmentId(0, 1, 1));
+        next.appendBlocks(1);
+        scene.runMillis(10);
+        assertThat(next.broken()).isNull();
+        assertThat(scene.writtenTo(0)).hasSize(3);
+        behind.lift();
+        scene.await("confirmation", next::allDurable);
+    }
+
+    @Test
     void answersThatTakeLongerThanTheFirstTimeoutStillCount() {
         Scene scene = new Scene();
         TestAppender writer = scene.open(SEGMENT);
