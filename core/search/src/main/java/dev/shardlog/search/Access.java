@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.search.Searching.View;
+import dev.shardlog.search.mapping.Mappings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

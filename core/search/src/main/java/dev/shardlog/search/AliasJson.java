@@ -2,6 +2,9 @@ package dev.shardlog.search;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.mapping.NameChange;
+import dev.shardlog.search.mapping.Names;
+import dev.shardlog.search.values.Json;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -13,6 +13,8 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
+import dev.shardlog.search.mapping.Mappings;
+import dev.shardlog.search.mapping.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

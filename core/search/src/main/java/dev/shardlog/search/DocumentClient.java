@@ -11,6 +11,7 @@ import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.search.mapping.Names;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -12,6 +12,12 @@ import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.search.mapping.Field;
+import dev.shardlog.search.mapping.Mapping;
+import dev.shardlog.search.mapping.MappingJson;
+import dev.shardlog.search.mapping.NameChange;
+import dev.shardlog.search.mapping.Names;
+import dev.shardlog.search.values.Json;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +52,7 @@ public final class IndexClient {
     }
 
     /** {@code PUT /INDEX}. */
-    public CompletableFuture<Reply> create(String index, byte[] request) {
+    public CompletableFuture<JsonReply> create(String index, byte[] request) {
         return access.begin()
                 .thenCompose(ready -> {
                     WriteRules.checkIndex(index);
@@ -62,7 +68,7 @@ public final class IndexClient {
                                         alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
                     });
                 })
-                .thenApply(done -> Json.reply(
+                .thenApply(done -> JsonReply.of(
                         200, acknowledgement().put("shards_acknowledged", true).put("index", index)));
     }
 
@@ -75,7 +81,7 @@ public final class IndexClient {
     }
 
     /** {@code DELETE /INDEX}. A write acknowledged before the call is deleted, and one sent after it starts anew. */
-    public CompletableFuture<Reply> delete(String list, boolean evenIfAbsent) {
+    public CompletableFuture<JsonReply> delete(String list, boolean evenIfAbsent) {
         return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
@@ -84,7 +90,7 @@ public final class IndexClient {
                                 || Names.isClearing(change.before(), index)
                                 || Names.isIndex(change.before(), index))
                         .forEach(change::delete)))
-                .thenApply(done -> Json.reply(200, acknowledgement()));
+                .thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     static List<String> plainNames(String list) {
@@ -96,7 +102,7 @@ public final class IndexClient {
     }
 
     /** {@code GET /INDEX}. */
-    public CompletableFuture<Reply> describe(String expression) {
+    public CompletableFuture<JsonReply> describe(String expression) {
         return access.read(state -> {
             Map<String, ObjectNode> aliases = AliasJson.render(state, List.of("*"));
             return byIndex(state, expression, (mapping, json) -> {
@@ -114,28 +120,28 @@ public final class IndexClient {
     }
 
     /** {@code GET /INDEX/_mapping}. */
-    public CompletableFuture<Reply> mapping(String expression) {
+    public CompletableFuture<JsonReply> mapping(String expression) {
         return access.read(state ->
                 byIndex(state, expression, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
     }
 
-    private Reply byIndex(ClusterState state, String expression, BiConsumer<Mapping, ObjectNode> render) {
+    private JsonReply byIndex(ClusterState state, String expression, BiConsumer<Mapping, ObjectNode> render) {
         ObjectNode json = Json.object();
         access.mappings
                 .resolveAll(state, expression)
                 .forEach(mapping -> render.accept(mapping, json.putObject(mapping.name())));
-        return Json.reply(200, json);
+        return JsonReply.of(200, json);
     }
 
     /** {@code PUT /INDEX/_mapping}. It adds fields, and refuses to change one. */
-    public CompletableFuture<Reply> extend(String name, byte[] request) {
+    public CompletableFuture<JsonReply> extend(String name, byte[] request) {
         return access.begin()
                 .thenCompose(ready -> {
                     Map<String, Field> fields = parseFields(Json.object().set("mappings", Json.read(request)));
                     return access.persist(
                             () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields)));
                 })
-                .thenApply(state -> Json.reply(200, acknowledgement()));
+                .thenApply(state -> JsonReply.of(200, acknowledgement()));
     }
 
     private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {
@@ -164,18 +170,18 @@ public final class IndexClient {
     }
 
     /** {@code POST /_aliases}. All of its actions take effect at one moment, or none does. */
-    public CompletableFuture<Reply> changeAliases(byte[] request) {
+    public CompletableFuture<JsonReply> changeAliases(byte[] request) {
         return acknowledged(change -> AliasJson.applyActions(Json.read(request), change));
     }
 
     /** {@code PUT /INDEX/_alias/NAME}. */
-    public CompletableFuture<Reply> addAlias(String expression, String alias, byte[] request) {
+    public CompletableFuture<JsonReply> addAlias(String expression, String alias, byte[] request) {
         return acknowledged(change -> Names.indexes(change.before(), expression)
                 .forEach(index -> change.addAlias(alias, AliasJson.parseOptions(index, Json.read(request)))));
     }
 
     /** {@code DELETE /INDEX/_alias/NAME}. */
-    public CompletableFuture<Reply> removeAliases(String expression, String aliases) {
+    public CompletableFuture<JsonReply> removeAliases(String expression, String aliases) {
         return acknowledged(change -> {
             if (!AliasJson.remove(Names.indexes(change.before(), expression), aliases, change)) {
                 throw AliasJson.missing(List.of(aliases));
@@ -184,7 +190,7 @@ public final class IndexClient {
     }
 
     /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
-    public CompletableFuture<Reply> aliases(String expression, @Nullable String names) {
+    public CompletableFuture<JsonReply> aliases(String expression, @Nullable String names) {
         return access.read(state -> {
             List<String> patterns = Names.parts(requireNonNullElse(names, "*"));
             Map<String, ObjectNode> aliases = AliasJson.render(state, patterns);
@@ -199,15 +205,17 @@ public final class IndexClient {
                 }
             }
             if (missing.isEmpty()) {
-                return Json.reply(200, json);
+                return JsonReply.of(200, json);
             }
             String error = (missing.size() == 1 ? "alias [" : "aliases [") + String.join(",", missing) + "] missing";
-            return Json.reply(404, json.put("error", error).put("status", 404));
+            return JsonReply.of(404, json.put("error", error).put("status", 404));
         });
     }
 
-    private CompletableFuture<Reply> acknowledged(Consumer<NameChange> plan) {
-        return access.begin().thenCompose(ready -> change(plan)).thenApply(done -> Json.reply(200, acknowledgement()));
+    private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
+        return access.begin()
+                .thenCompose(ready -> change(plan))
+                .thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     /** Plans against a fresh state until a plan commits, and then clears the names whose generation it ended. */

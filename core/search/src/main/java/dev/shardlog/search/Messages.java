@@ -1,6 +1,10 @@
 package dev.shardlog.search;
 
 import dev.shardlog.runtime.Request;
+import dev.shardlog.search.query.Aggregation;
+import dev.shardlog.search.query.Key;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.Statistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

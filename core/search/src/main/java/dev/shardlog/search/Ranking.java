@@ -1,5 +1,6 @@
 package dev.shardlog.search;
 
+import dev.shardlog.search.query.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

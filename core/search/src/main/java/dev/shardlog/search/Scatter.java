@@ -8,6 +8,8 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.Statistics;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.search.values.Json;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class SearchClient {
     }
 
     /** {@code POST /INDEX/_refresh}. Every later search reflects every write acknowledged before the call. */
-    public CompletableFuture<Reply> refresh(String expression) {
+    public CompletableFuture<JsonReply> refresh(String expression) {
         return access.begin()
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
@@ -52,7 +53,7 @@ public final class SearchClient {
                     var _ = access.mappings.resolveAll(state, expression);
                     ObjectNode json = Json.object();
                     putShards(json, state);
-                    return Json.reply(200, json);
+                    return JsonReply.of(200, json);
                 }));
     }
 
@@ -62,7 +63,7 @@ public final class SearchClient {
     }
 
     /** Has every replica of a shard hash its documents at one position, at or past the shard's present tail. */
-    public CompletableFuture<Reply> digest(int shard) {
+    public CompletableFuture<JsonReply> digest(int shard) {
         return access.begin().thenCompose(state -> {
             List<String> replicas = state.shard(shard).replicas();
             return access.persist(() -> access.tailsOf(List.of(shard))
@@ -73,7 +74,7 @@ public final class SearchClient {
         });
     }
 
-    private static Reply render(int shard, long position, List<String> replicas, List<Messages.Digest> digests) {
+    private static JsonReply render(int shard, long position, List<String> replicas, List<Messages.Digest> digests) {
         ObjectNode json = Json.object()
                 .put("shard", shard)
                 .put("agree", digests.stream().distinct().count() == 1);
@@ -85,7 +86,7 @@ public final class SearchClient {
                     .put("documents", digests.get(i).documents())
                     .put("digest", digests.get(i).hash());
         }
-        return Json.reply(200, json);
+        return JsonReply.of(200, json);
     }
 
     private <R> CompletableFuture<List<R>> askAll(List<String> replicas, Request<R> request) {

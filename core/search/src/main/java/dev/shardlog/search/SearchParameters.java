@@ -1,6 +1,8 @@
 package dev.shardlog.search;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.values.Json;
+import dev.shardlog.search.values.Values;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -3,6 +3,16 @@ package dev.shardlog.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.mapping.Mapping;
+import dev.shardlog.search.query.Aggregation;
+import dev.shardlog.search.query.AggregationParser;
+import dev.shardlog.search.query.Key;
+import dev.shardlog.search.query.Query;
+import dev.shardlog.search.query.QueryParser;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.SortOrder;
+import dev.shardlog.search.query.SourceFilter;
+import dev.shardlog.search.values.Json;
 import java.util.List;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;

@@ -6,6 +6,11 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.search.mapping.Mapping;
+import dev.shardlog.search.mapping.Mappings;
+import dev.shardlog.search.query.AggregationMerger;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.values.Json;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +31,7 @@ public final class Searching {
 
     private record Plan<T>(View view, T request) {}
 
-    private record Answer(Reply reply, boolean last) {}
+    private record Answer(JsonReply reply, boolean last) {}
 
     private final Loop loop;
     private final Mappings mappings;
@@ -43,7 +48,7 @@ public final class Searching {
     }
 
     /** @param indexes a list of names, aliases and patterns */
-    public CompletableFuture<Reply> count(String indexes, SearchParameters parameters, byte[] body) {
+    public CompletableFuture<JsonReply> count(String indexes, SearchParameters parameters, byte[] body) {
         return replanning(
                 PLANS,
                 () -> plan(indexes, parameters, body, SearchRequest::parseCount)
@@ -54,13 +59,13 @@ public final class Searching {
     }
 
     /** @param indexes a list of names, aliases and patterns */
-    public CompletableFuture<Reply> search(String indexes, SearchParameters parameters, byte[] body) {
+    public CompletableFuture<JsonReply> search(String indexes, SearchParameters parameters, byte[] body) {
         long startNs = loop.nowNs();
         return replanning(PLANS, () -> search(indexes, parameters, body, startNs));
     }
 
     /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. */
-    private static CompletableFuture<Reply> replanning(int plans, Supplier<CompletableFuture<Reply>> run) {
+    private static CompletableFuture<JsonReply> replanning(int plans, Supplier<CompletableFuture<JsonReply>> run) {
         return run.get().exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() != Failure.Kind.GONE) {
@@ -73,7 +78,8 @@ public final class Searching {
         });
     }
 
-    private CompletableFuture<Reply> search(String indexes, SearchParameters parameters, byte[] body, long startNs) {
+    private CompletableFuture<JsonReply> search(
+            String indexes, SearchParameters parameters, byte[] body, long startNs) {
         return plan(indexes, parameters, body, SearchRequest::parse).thenCompose(plan -> {
             Search search = plan.request().search();
             return attempt(plan, search, parameters, startNs)
@@ -143,8 +149,8 @@ public final class Searching {
                 : Long.MAX_VALUE;
     }
 
-    private static Reply reply(ObjectNode json, View view) {
+    private static JsonReply reply(ObjectNode json, View view) {
         SearchClient.putShards(json, view.state()).put("skipped", 0);
-        return Json.reply(200, view.confirmed() ? json : json.put("unconfirmed", true));
+        return JsonReply.of(200, view.confirmed() ? json : json.put("unconfirmed", true));
     }
 }

@@ -6,6 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.mapping.Mapping;
+import dev.shardlog.search.mapping.MappingJson;
+import dev.shardlog.search.query.MinimumMatch;
+import dev.shardlog.search.query.Query;
+import dev.shardlog.search.query.QueryParser;
+import dev.shardlog.search.query.SourceFilter;
+import dev.shardlog.search.values.FieldType;
+import dev.shardlog.search.values.Json;
+import dev.shardlog.search.values.Values;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

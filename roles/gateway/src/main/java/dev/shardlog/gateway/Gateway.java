@@ -6,6 +6,31 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.NetworkCalls;
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.documents.ActionEndpoints;
+import dev.shardlog.gateway.documents.GetEndpoints;
+import dev.shardlog.gateway.documents.IndexEndpoints;
+import dev.shardlog.gateway.documents.ReplicaEndpoints;
+import dev.shardlog.gateway.documents.SearchEndpoints;
+import dev.shardlog.gateway.http.Authorization;
+import dev.shardlog.gateway.http.Gzip;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.Rights;
+import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.gateway.log.ConsumerEndpoints;
+import dev.shardlog.gateway.log.RecordEndpoints;
+import dev.shardlog.gateway.log.ShardEndpoints;
+import dev.shardlog.gateway.log.WriteEndpoints;
+import dev.shardlog.gateway.operate.ChangeEndpoints;
+import dev.shardlog.gateway.operate.ClusterEndpoints;
+import dev.shardlog.gateway.operate.FullDisks;
+import dev.shardlog.gateway.operate.Metrics;
+import dev.shardlog.gateway.operate.PlanEndpoints;
+import dev.shardlog.gateway.operate.SwitchEndpoint;
+import dev.shardlog.gateway.operate.TargetCheck;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.loglet.Backend;
@@ -66,7 +91,7 @@ public final class Gateway implements HttpServer.Handler {
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
         ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators);
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
-        SearchEndpoints replicas = new SearchEndpoints(search);
+        ReplicaEndpoints replicas = new ReplicaEndpoints(search);
 
         routes.add("GET /", nodes::about);
         routes.add("GET /metrics", metrics::scrape);
@@ -115,7 +140,7 @@ public final class Gateway implements HttpServer.Handler {
                                 cluster.appendChecked(producer, sequence, drops, patience, (write, ack) -> {})));
         new GetEndpoints(search.documents(), offload).addTo(routes);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
-        new QueryEndpoints(loop, search.searching(), offload).addTo(routes);
+        new SearchEndpoints(loop, search.searching(), offload).addTo(routes);
     }
 
     @Override

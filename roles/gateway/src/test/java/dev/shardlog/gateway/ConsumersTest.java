@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.gateway.log.ConsumerEndpoints;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;

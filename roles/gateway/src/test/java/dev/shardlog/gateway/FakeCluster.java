@@ -13,6 +13,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;

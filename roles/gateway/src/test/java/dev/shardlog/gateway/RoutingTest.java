@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.Health;
+import dev.shardlog.gateway.http.RequestTarget;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -59,8 +60,8 @@ class RoutingTest {
 
     @Test
     void keepsEscapedSlashesAndPlusesInsideAPart() {
-        assertThat(Target.parse("/things/_doc/a%2Fb+c%20%C3%A9/?x=1+2"))
-                .isEqualTo(new Target(List.of("things", "_doc", "a/b+c é"), Map.of("x", "1 2")));
+        assertThat(RequestTarget.parse("/things/_doc/a%2Fb+c%20%C3%A9/?x=1+2"))
+                .isEqualTo(new RequestTarget(List.of("things", "_doc", "a/b+c é"), Map.of("x", "1 2")));
     }
 
     @Test

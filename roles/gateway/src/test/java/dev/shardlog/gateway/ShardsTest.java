@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.ShardList.SegmentView;
 import dev.shardlog.client.api.ShardList.ShardView;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
 import java.util.List;

@@ -1,16 +1,22 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.indexer.store.Batch;
+import dev.shardlog.indexer.store.Lookup;
+import dev.shardlog.indexer.store.Notes;
+import dev.shardlog.indexer.store.Schema;
+import dev.shardlog.indexer.store.ShardDigest;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import dev.shardlog.search.Document;
-import dev.shardlog.search.Field;
-import dev.shardlog.search.Mapping;
-import dev.shardlog.search.Mappings;
 import dev.shardlog.search.Messages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
+import dev.shardlog.search.mapping.Field;
+import dev.shardlog.search.mapping.Mapping;
+import dev.shardlog.search.mapping.Mappings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

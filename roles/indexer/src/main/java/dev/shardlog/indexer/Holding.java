@@ -3,6 +3,8 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.indexer.store.IndexFiles;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;

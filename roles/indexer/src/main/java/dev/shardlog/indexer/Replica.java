@@ -1,16 +1,17 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.Field;
 import dev.shardlog.search.Messages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
+import dev.shardlog.search.mapping.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;

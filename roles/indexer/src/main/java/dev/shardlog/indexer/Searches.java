@@ -1,11 +1,18 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.query.Aggregator;
+import dev.shardlog.indexer.query.HitFinder;
+import dev.shardlog.indexer.query.LiveCounts;
+import dev.shardlog.indexer.query.Scoring;
+import dev.shardlog.indexer.query.Survey;
+import dev.shardlog.indexer.query.Translator;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import dev.shardlog.search.Messages;
-import dev.shardlog.search.Search;
-import dev.shardlog.search.Statistics;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;

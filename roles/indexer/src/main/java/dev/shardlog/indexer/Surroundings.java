@@ -4,7 +4,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.Mappings;
+import dev.shardlog.search.mapping.Mappings;
 
 /**
  * What the parts of one indexer share.

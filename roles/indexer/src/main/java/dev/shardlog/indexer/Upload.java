@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.store.IndexFiles;
+import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Done;
 import java.io.IOException;
 import java.time.Duration;

@@ -8,8 +8,8 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.search.DocumentClient;
+import dev.shardlog.search.JsonReply;
 import dev.shardlog.search.Messages;
-import dev.shardlog.search.Reply;
 import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -122,7 +122,7 @@ class DeletingTest {
 
     @Test
     void aSearchThatASwapOvertookFindsTheNewIndexAndNotTheEmptiedOne() {
-        Reply reply = overtakenBySwap(
+        JsonReply reply = overtakenBySwap(
                 Messages.SearchPartitions.class,
                 () -> rig.client.searching().count("shop", SearchParameters.NONE, "{}".getBytes(UTF_8)));
         assertThat(Rig.JSON.readTree(reply.json()).get("count").intValue()).isEqualTo(8);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.Reply;
+import dev.shardlog.search.JsonReply;
 import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -36,7 +36,7 @@ class FreshnessTest {
                 .wires()
                 .hold(message ->
                         message.from().equals("gateway") && message.to().startsWith("indexer"));
-        List<CompletableFuture<Reply>> counts = Stream.generate(
+        List<CompletableFuture<JsonReply>> counts = Stream.generate(
                         () -> rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]))
                 .limit(400)
                 .toList();
@@ -78,7 +78,7 @@ class FreshnessTest {
         rig.nodes.get("indexer-2").resume();
 
         Wires.Rule asked = rig.world.wires().hold(message -> message.to().equals("indexer-2"));
-        CompletableFuture<Reply> count = rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]);
+        CompletableFuture<JsonReply> count = rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]);
         rig.world.runUntil(Duration.ofSeconds(1), "the sleeper to be asked", () -> asked.hits() > 0);
         asked.lift();
         rig.world.runFor(Duration.ofSeconds(5));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.Mapping;
+import dev.shardlog.search.mapping.Mapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

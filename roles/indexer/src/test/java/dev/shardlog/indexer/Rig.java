@@ -18,7 +18,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.search.Document;
 import dev.shardlog.search.IndexClient;
-import dev.shardlog.search.Reply;
+import dev.shardlog.search.JsonReply;
 import dev.shardlog.search.SearchClient;
 import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.SimBucket;
@@ -178,7 +178,7 @@ final class Rig {
         return acks;
     }
 
-    JsonNode await(CompletableFuture<Reply> reply) {
+    JsonNode await(CompletableFuture<JsonReply> reply) {
         return JSON.readTree(world.await(reply).json());
     }
 

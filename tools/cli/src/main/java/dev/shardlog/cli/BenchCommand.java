@@ -9,6 +9,8 @@ import dev.shardlog.bench.Site;
 import dev.shardlog.bench.load.MadeUpCatalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -60,7 +62,7 @@ final class BenchCommand extends Action {
     private ClusterAccess access = new ClusterAccess();
 
     @Override
-    void run(PrintWriter out) throws IOException, InterruptedException {
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
         Scenario scenario = ScenarioFile.read(file, overrides);
         if (access.hasUrlOption() && randomFaults) {
             throw Failure.invalid("faults hit only a cluster that this command starts, so leave out --url");

@@ -2,6 +2,7 @@ package dev.shardlog.cli;
 
 import dev.shardlog.bench.Findings;
 import dev.shardlog.bench.Report;
+import dev.shardlog.cli.common.Action;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ final class BenchMergeCommand extends Action {
     private @Nullable Path json;
 
     @Override
-    void run(PrintWriter out) throws IOException {
+    protected void run(PrintWriter out) throws IOException {
         List<Findings> parts = new ArrayList<>();
         for (Path file : files) {
             parts.add(Findings.read(file));

@@ -1,6 +1,7 @@
 package dev.shardlog.cli;
 
 import dev.shardlog.bench.demo.Demo;
+import dev.shardlog.cli.common.Action;
 import dev.shardlog.cli.load.DocumentFile;
 import dev.shardlog.cli.load.ReadOptions;
 import dev.shardlog.cli.load.RowSink;
@@ -33,7 +34,7 @@ final class DemoCommand extends Action {
     private @Nullable Integer port;
 
     @Override
-    void run(PrintWriter out) throws IOException, InterruptedException {
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
         Demo demo = catalog == null ? Demo.madeUp(out) : Demo.of(read(catalog), out);
         exitStatus = demo.run(port) ? 0 : 1;
     }

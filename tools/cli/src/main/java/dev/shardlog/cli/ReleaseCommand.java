@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cli.common.Action;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Command;
 @Command(name = "release", description = "Build this checkout's release archive, which needs only a JDK.")
 final class ReleaseCommand extends Action {
     @Override
-    void run(PrintWriter out) throws IOException, InterruptedException {
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
         Checkout checkout = Checkout.find();
         if (!checkout.maven(List.of("-q", "-Prelease", "-pl", "tools/cli", "-am", "clean", "deploy"))) {
             throw Failure.invalid("the build failed");

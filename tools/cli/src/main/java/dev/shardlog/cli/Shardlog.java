@@ -1,5 +1,24 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.load.LoadCommand;
+import dev.shardlog.cli.nodes.AddCommand;
+import dev.shardlog.cli.nodes.CertsCommand;
+import dev.shardlog.cli.nodes.DownCommand;
+import dev.shardlog.cli.nodes.InitCommand;
+import dev.shardlog.cli.nodes.RunCommand;
+import dev.shardlog.cli.nodes.UpCommand;
+import dev.shardlog.cli.operate.ConsumersCommand;
+import dev.shardlog.cli.operate.DeclareLostCommand;
+import dev.shardlog.cli.operate.DrainCommand;
+import dev.shardlog.cli.operate.FallbackCommand;
+import dev.shardlog.cli.operate.HistoryCommand;
+import dev.shardlog.cli.operate.RemoveCommand;
+import dev.shardlog.cli.operate.StatusCommand;
+import dev.shardlog.cli.operate.SteerCommand;
+import dev.shardlog.cli.operate.SwitchCommand;
+import dev.shardlog.cli.operate.TokenCommand;
+import dev.shardlog.cli.operate.WaitCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.cli.common.Action;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,7 +18,7 @@ final class TestCommand extends Action {
     private boolean all;
 
     @Override
-    void run(PrintWriter out) throws IOException, InterruptedException {
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
         int threads = Math.min(MAX_MODULES_AT_ONCE, Runtime.getRuntime().availableProcessors());
         List<String> maven = new ArrayList<>(List.of("--fail-at-end", "-T", String.valueOf(threads), "-Plint"));
         if (all) {

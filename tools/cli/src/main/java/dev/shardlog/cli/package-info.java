@@ -1,5 +1,7 @@
 /**
- * The {@code shardlog} command. {@link dev.shardlog.cli.Shardlog} lists the commands, and each is one class. Those
- * that talk to a cluster find it through {@code ClusterAccess}, and use only its public HTTP API.
+ * The {@code shardlog} command. {@link dev.shardlog.cli.Shardlog} lists the commands, and each is one class.
+ *
+ * <p>Those in {@code nodes} create and start processes, those in {@code operate} and {@code load} use only a cluster's
+ * public HTTP API, and those here run scenarios and the build.
  */
 package dev.shardlog.cli;

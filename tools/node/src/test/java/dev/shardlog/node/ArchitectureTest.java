@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the direction in which modules depend on each other. */
 class ArchitectureTest {
@@ -70,6 +71,15 @@ class ArchitectureTest {
     @Test
     void modulesFormNoCycle() {
         slices().matching("dev.shardlog.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"search", "indexer", "gateway"})
+    void aModulesPackagesFormNoCycle(String module) {
+        slices().matching("dev.shardlog.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAnyPackage(packages(module))));
     }
 
     @Test

@@ -1,5 +1,5 @@
 /**
- * Loads files of documents.
+ * Loads files of documents. Start at {@link dev.shardlog.cli.load.LoadCommand}.
  *
  * <p>{@link dev.shardlog.cli.load.DocumentFile} opens a file and picks a reader for its format. The readers turn it
  * into JSON objects, one at a time, and {@link dev.shardlog.cli.load.Documents} gives each its id. A bad row is reported

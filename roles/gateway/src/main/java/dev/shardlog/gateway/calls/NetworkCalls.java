@@ -1,0 +1,101 @@
+package dev.shardlog.gateway.calls;
+
+import dev.shardlog.client.AckListener;
+import dev.shardlog.client.Router;
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Preflight;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Routes;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.reader.Page;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Reaches the real cluster, through a router for writes and a reader for the log. */
+public final class NetworkCalls implements ClusterCalls {
+    /** Reads that arrive this close together share one poll of a writer. */
+    private static final Duration READ_PACE = Duration.ofMillis(1);
+
+    private final Network network;
+    private final MetadataClient metadata;
+    private final Function<String, Backend> backends;
+    private final Router router;
+    private final LogReader reader;
+
+    public NetworkCalls(Loop loop, Network network, MetadataClient metadata, Function<String, Backend> backends) {
+        this.network = network;
+        this.metadata = metadata;
+        this.backends = backends;
+        this.router = new Router(loop, network, metadata.state().routes());
+        this.reader = new LogReader(loop, network, metadata, backends, READ_PACE);
+        metadata.onChange(() -> router.update(metadata.state().routes()));
+    }
+
+    @Override
+    public CompletableFuture<List<Ack>> append(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience) {
+        return router.appendNumbered(producer, sequence, writes, patience);
+    }
+
+    @Override
+    public CompletableFuture<List<Ack>> appendChecked(
+            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
+        return router.appendChecked(producer, sequence, writes, patience, listener);
+    }
+
+    @Override
+    public CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait) {
+        return reader.read(shard, from, maxBytes, wait, true).thenApply(page -> () -> decode(page));
+    }
+
+    private static LogPage decode(Page page) {
+        return page.isEmpty()
+                ? new LogPage(List.of(), page.next(), "", "")
+                : new LogPage(
+                        page.records(),
+                        page.next(),
+                        page.segment().storedAs().toString(),
+                        page.segment().backend());
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        return reader.tails(shards);
+    }
+
+    @Override
+    public boolean canPlace(String backend) {
+        return backends.apply(backend).place(0).isPresent();
+    }
+
+    @Override
+    public CompletableFuture<?> ping(Address writer, Duration timeout) {
+        return network.call(writer, new Routes.Lookup(), timeout);
+    }
+
+    @Override
+    public CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit) {
+        return network.call(writer, new Preflight(backend, (int) limit.toMillis()), limit.plusSeconds(1));
+    }
+
+    @Override
+    public CompletableFuture<Map<Address, String>> metadataWaits() {
+        return metadata.waitingFor();
+    }
+
+    @Override
+    public CompletableFuture<List<Address>> stopWaitingFor(Address metadataMember) {
+        return metadata.declareLost(metadataMember);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.shardlog.gateway.calls;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node could find out about the cluster in a short time. It is immutable, so any thread may judge it.
+ *
+ * @param confirmed whether the metadata store answered, so that {@code state} is current
+ * @param conditions null if the metadata store did not give them
+ * @param tails of the shards whose writer confirmed that it takes their writes
+ * @param answering the writers that answered a ping, which is sent only when nothing can be confirmed
+ * @param metadataWaits what the metadata members wait for, which is asked only then too
+ * @param obstacles for each backend that cannot take writes, why not
+ */
+public record Survey(
+        ClusterState state,
+        boolean confirmed,
+        @Nullable Map<String, Condition> conditions,
+        Map<Integer, Long> tails,
+        Set<String> answering,
+        Map<Address, String> metadataWaits,
+        Map<String, String> obstacles,
+        long atMicros) {}

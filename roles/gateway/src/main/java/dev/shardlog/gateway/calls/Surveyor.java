@@ -1,0 +1,151 @@
+package dev.shardlog.gateway.calls;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Asks the cluster how it is. Every wait is bounded, because operators ask most when something does not answer. */
+public final class Surveyor {
+    private static final Duration METADATA_WAIT = Duration.ofMillis(700);
+    private static final Duration WRITER_WAIT = Duration.ofMillis(900);
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final ClusterCalls cluster;
+
+    public Surveyor(Loop loop, Metadata metadata, ClusterCalls cluster) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.cluster = cluster;
+    }
+
+    /** This node's view, which may be stale. A node that has none yet must not claim that there are no shards. */
+    public static ClusterState known(Metadata metadata) {
+        return created(metadata.state());
+    }
+
+    private static ClusterState created(ClusterState state) {
+        if (!state.isCreated()) {
+            throw Failure.retryable("this node has not heard from the metadata store yet");
+        }
+        return state;
+    }
+
+    /** A state that reflects every change completed before this call. */
+    public CompletableFuture<ClusterState> synced() {
+        return metadata.sync().thenApply(Surveyor::created);
+    }
+
+    /** Never fails. Each writer is asked apart, so that a silent one hides only its own shards. */
+    public CompletableFuture<Map<Integer, Long>> tails(ClusterState state, List<Integer> shards) {
+        Map<String, List<Integer>> byOwner = new TreeMap<>();
+        for (int number : shards) {
+            Shard shard = state.shard(number);
+            if (shard.isOpen()) {
+                byOwner.computeIfAbsent(shard.owner(), owner -> new ArrayList<>())
+                        .add(number);
+            }
+        }
+        return Futures.all(byOwner.values().stream()
+                        .map(owned -> attempt(WRITER_WAIT, cluster.tails(owned)))
+                        .toList())
+                .thenApply(answers -> {
+                    Map<Integer, Long> tails = new TreeMap<>();
+                    answers.forEach(answer -> answer.ifPresent(tails::putAll));
+                    return tails;
+                });
+    }
+
+    /** Never fails. */
+    public CompletableFuture<Optional<Map<String, Condition>>> conditions() {
+        return attempt(METADATA_WAIT, metadata.conditions());
+    }
+
+    public long nowMicros() {
+        return loop.wallMicros();
+    }
+
+    /** Never fails. */
+    public CompletableFuture<Survey> survey() {
+        CompletableFuture<Optional<Map<String, Condition>>> conditions = conditions();
+        return attempt(METADATA_WAIT, metadata.sync()).thenCompose(synced -> {
+            ClusterState state = synced.orElseGet(metadata::state);
+            CompletableFuture<Map<Integer, Long>> tails =
+                    tails(state, synced.isPresent() ? state.shardNumbers() : List.of());
+            CompletableFuture<Set<String>> answering =
+                    answering(synced.isPresent() ? List.of() : state.members(Role.WRITER));
+            CompletableFuture<Optional<Map<Address, String>>> waits = synced.isPresent()
+                    ? completedFuture(Optional.empty())
+                    : attempt(METADATA_WAIT, cluster.metadataWaits());
+            return CompletableFuture.allOf(conditions, tails, answering, waits)
+                    .thenApply(done -> new Survey(
+                            state,
+                            synced.isPresent(),
+                            conditions.join().orElse(null),
+                            tails.join(),
+                            answering.join(),
+                            waits.join().orElse(Map.of()),
+                            obstacles(state),
+                            loop.wallMicros()));
+        });
+    }
+
+    /** For each backend that cannot take writes, why not. */
+    public Map<String, String> obstacles(ClusterState state) {
+        List<String> stores = state.settings().expected(Role.OBJECT_STORE);
+        long storesUp =
+                state.members(Role.OBJECT_STORE).stream().filter(Member::up).count();
+        Map<String, String> obstacles = new TreeMap<>();
+        for (BackendSpec backend : state.backends().values()) {
+            String prefix = "backend '" + backend.name() + "' cannot take writes: ";
+            if (!cluster.canPlace(backend.name())) {
+                long up = state.members(backend.servedBy()).stream()
+                        .filter(member -> member.up() && member.backend().equals(backend.name()))
+                        .count();
+                obstacles.put(backend.name(), prefix + "it has too few usable servers, with " + up + " up");
+            } else if (backend.servedBy() == Role.OBJECT_LOG && !stores.isEmpty() && 2 * storesUp <= stores.size()) {
+                obstacles.put(backend.name(), prefix + storesUp + " of " + stores.size() + " object stores are up");
+            }
+        }
+        return obstacles;
+    }
+
+    private CompletableFuture<Set<String>> answering(List<Member> writers) {
+        return Futures.all(writers.stream()
+                        .map(writer -> attempt(
+                                WRITER_WAIT,
+                                cluster.ping(writer.address(), WRITER_WAIT).thenApply(pong -> writer.name())))
+                        .toList())
+                .thenApply(names ->
+                        names.stream().flatMap(Optional::stream).collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    private <T> CompletableFuture<Optional<T>> attempt(Duration limit, CompletableFuture<T> question) {
+        CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+        loop.when(
+                loop.within(limit, "a survey", question),
+                value -> answer.complete(Optional.of(value)),
+                failure -> answer.complete(Optional.empty()));
+        return answer;
+    }
+}

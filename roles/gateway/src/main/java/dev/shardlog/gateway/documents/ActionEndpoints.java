@@ -1,0 +1,178 @@
+package dev.shardlog.gateway.documents;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.Rejections;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.gateway.log.WriteEndpoints;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
+import dev.shardlog.search.DocumentClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** OpenSearch's ways to write documents. */
+public final class ActionEndpoints {
+    private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final int ITEM_BYTES = 200;
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final DocumentClient documents;
+    private final ActionWriter writer;
+    private final Offload offload;
+
+    public ActionEndpoints(
+            Loop loop, Metadata metadata, ClusterCalls cluster, DocumentClient documents, Offload offload) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.documents = documents;
+        this.writer = new ActionWriter(loop, cluster, documents, offload);
+        this.offload = offload;
+    }
+
+    public void addTo(RouteTable routes) {
+        List<String> common = List.of("refresh", "timeout");
+        List<String> compared = with(common, List.of("if_seq_no", "if_primary_term"));
+        List<String> versioned = with(compared, List.of("version", "version_type"));
+        List<String> indexing = with(versioned, List.of("op_type"));
+        routes.addWithBody("POST /_log/_rejections", this::rejections);
+        routes.addWithBody("POST,PUT /_bulk", this::bulk, common.toArray(String[]::new));
+        routes.addWithBody("POST,PUT /{index}/_bulk", this::bulk, common.toArray(String[]::new));
+        routes.addWithBody("POST /{index}/_doc", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+        routes.addWithBody(
+                "POST,PUT /{index}/_doc/{id}", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+        routes.addWithBody(
+                "POST,PUT /{index}/_create/{id}",
+                call -> one(Action.Verb.CREATE, call),
+                versioned.toArray(String[]::new));
+        routes.addWithBody(
+                "POST /{index}/_update/{id}",
+                call -> one(Action.Verb.UPDATE, call),
+                with(with(compared, List.of("retry_on_conflict")), SourceOptions.PARAMETERS)
+                        .toArray(String[]::new));
+        routes.add(
+                "DELETE /{index}/_doc/{id}", call -> one(Action.Verb.DELETE, call), versioned.toArray(String[]::new));
+    }
+
+    private static List<String> with(List<String> some, List<String> more) {
+        return Stream.concat(some.stream(), more.stream()).toList();
+    }
+
+    private CompletableFuture<Reply> one(Action.Verb verb, ApiCall call) {
+        byte[] body = verb == Action.Verb.DELETE ? new byte[0] : call.body();
+        if (verb != Action.Verb.DELETE && body.length == 0) {
+            throw verb == Action.Verb.UPDATE
+                    ? Action.invalid("doc is missing")
+                    : Failure.invalid("request body is required").as("parse_exception");
+        }
+        return write(
+                call,
+                () -> {
+                    StrictJson.checkUtf8(body);
+                    return List.of(Action.of(verb, call.variable("index"), call.optional("id"), call.query(), body));
+                },
+                (items, context) -> DocumentJson.single(items.getFirst(), context));
+    }
+
+    private CompletableFuture<Reply> bulk(ApiCall call) {
+        long startNs = loop.nowNs();
+        return write(
+                call,
+                () -> BulkBody.parse(call.body(), call.optional("index")),
+                (items, context) ->
+                        DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs)));
+    }
+
+    /** An update that returns its document is a read as well. */
+    private static Action allowed(Action action, Principal caller) {
+        if (action.source() != null && !caller.may(Right.READ)) {
+            throw Failure.invalid(caller.lacks(Right.READ) + ", so it cannot ask for '_source'");
+        }
+        return action;
+    }
+
+    /** Tells a producer, which hears only that its writes are durable, which of them were not applied. */
+    private CompletableFuture<Reply> rejections(ApiCall call) {
+        return offload.run(call.body().length, () -> acksOf(call.body()))
+                .thenCompose(documents::outcomes)
+                .thenApply(outcomes -> Replies.ok(new Rejections(
+                        IntStream.range(0, outcomes.size())
+                                .filter(ack -> outcomes.get(ack).isRefusal())
+                                .mapToObj(ack -> new Rejections.Rejection(
+                                        ack, outcomes.get(ack).reason()))
+                                .toList(),
+                        outcomes.stream().filter(outcome -> !outcome.isKnown()).count())));
+    }
+
+    private List<Ack> acksOf(byte[] body) {
+        JsonNode json = StrictJson.readObject(body, parser -> parser.<JsonNode>readValueAsTree());
+        if (json.size() != 1 || !json.path("acks").isArray() || json.get("acks").size() > Limits.REQUEST_WRITES) {
+            throw Failure.invalid("the body must have only 'acks', an array of at most " + Limits.REQUEST_WRITES);
+        }
+        ClusterState state = Surveyor.known(metadata);
+        return json.get("acks")
+                .valueStream()
+                .map(ack -> {
+                    if (!ack.path("shard").isInt()
+                            || !ack.path("position").canConvertToLong()
+                            || ack.get("position").longValue() < 0) {
+                        throw Failure.invalid("each ack needs a 'shard' and a 'position'");
+                    }
+                    return new Ack(
+                            state.shard(ack.get("shard").intValue()).number(),
+                            ack.get("position").longValue(),
+                            0);
+                })
+                .toList();
+    }
+
+    private CompletableFuture<Reply> write(
+            ApiCall call, Supplier<List<Action>> parse, BiFunction<List<Item>, DocumentJson.Context, Reply> render) {
+        String refresh = call.query().getOrDefault("refresh", "false");
+        if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
+            throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
+        }
+        Duration patience = call.query().containsKey("timeout")
+                ? call.duration("timeout", LONGEST_TIMEOUT)
+                : WriteEndpoints.PATIENCE;
+        IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
+        return offload.run(
+                        call.body().length,
+                        () -> parse.get().stream()
+                                .map(action -> allowed(action, call.caller()))
+                                .map(Item::new)
+                                .toList())
+                .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, patience, call.body().length))
+                        .thenCompose(acks -> refresh.equals("false")
+                                ? completedFuture(true)
+                                : documents.reveal(acks).handle((done, error) -> error == null))
+                        .thenCompose(confirmed -> {
+                            DocumentJson.Context context = new DocumentJson.Context(
+                                    metadata.state().shard(0).replicas().size(),
+                                    refresh.isEmpty() || refresh.equals("true"),
+                                    !confirmed);
+                            return offload.run((long) ITEM_BYTES * items.size(), () -> render.apply(items, context));
+                        }));
+    }
+}

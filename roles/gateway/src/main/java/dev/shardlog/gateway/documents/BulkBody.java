@@ -1,0 +1,140 @@
+package dev.shardlog.gateway.documents;
+
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The body of {@code _bulk}: for each write a line that names it, and then a line with its document unless it is a delete. */
+final class BulkBody {
+    private static final List<Action.Verb> VERBS = List.of(Action.Verb.values());
+    private static final List<String> OPTIONS =
+            List.of("version", "version_type", "if_seq_no", "if_primary_term", "retry_on_conflict", "op_type");
+
+    private record Head(
+            Action.Verb verb,
+            @Nullable String name,
+            @Nullable String id,
+            Map<String, String> options) {}
+
+    private final byte[] body;
+    private int start;
+    private int end = -1;
+    private int line;
+
+    private BulkBody(byte[] body) {
+        this.body = body;
+    }
+
+    /** @param name the index or alias of the writes that name none */
+    static List<Action> parse(byte[] body, @Nullable String name) {
+        if (body.length == 0) {
+            throw Failure.invalid("request body is required").as("parse_exception");
+        }
+        if (body[body.length - 1] != '\n') {
+            throw Failure.invalid("The bulk request must be terminated by a newline [\\n]");
+        }
+        StrictJson.checkUtf8(body);
+        List<Action> actions = new ArrayList<>();
+        BulkBody lines = new BulkBody(body);
+        while (lines.next()) {
+            if (lines.isBlank()) {
+                continue;
+            }
+            if (actions.size() == Limits.REQUEST_WRITES) {
+                throw new Failure(
+                        Failure.Kind.TOO_LARGE, "a request has over " + Limits.REQUEST_WRITES + " writes, the limit");
+            }
+            try {
+                actions.add(lines.action(name));
+            } catch (Failure refused) {
+                throw new Failure(refused.kind(), "line " + lines.line + ": " + refused.getMessage())
+                        .as(refused.label());
+            }
+        }
+        if (actions.isEmpty()) {
+            throw Action.invalid("no requests added");
+        }
+        return actions;
+    }
+
+    private boolean next() {
+        start = end + 1;
+        if (start == body.length) {
+            return false;
+        }
+        int at = start;
+        while (body[at] != '\n') {
+            at++;
+        }
+        end = at;
+        line++;
+        return true;
+    }
+
+    private boolean isBlank() {
+        return start == end || (start + 1 == end && body[start] == '\r');
+    }
+
+    private Action action(@Nullable String otherwise) {
+        Head head = StrictJson.readUtf8Object(body, start, end - start, BulkBody::head);
+        String name = head.name() != null ? head.name() : otherwise;
+        if (name == null) {
+            throw Action.invalid("index is missing");
+        }
+        byte[] doc = {};
+        if (head.verb() != Action.Verb.DELETE) {
+            if (!next()) {
+                throw Action.invalid("the line with its document is missing");
+            }
+            doc = Arrays.copyOfRange(body, start, body[end - 1] == '\r' && end > start ? end - 1 : end);
+        }
+        return Action.of(head.verb(), name, head.id(), head.options(), doc);
+    }
+
+    private static Head head(JsonParser parser) {
+        Action.Verb verb = verb(parser.nextName());
+        if (parser.nextToken() != JsonToken.START_OBJECT) {
+            throw Failure.invalid("[" + verb.label + "] must be an object");
+        }
+        String name = null;
+        String id = null;
+        Map<String, String> options = new TreeMap<>();
+        for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+            JsonToken kind = parser.nextToken();
+            if (kind == JsonToken.VALUE_NULL) {
+                continue;
+            }
+            if (!kind.isScalarValue() || !(field.equals("_index") || field.equals("_id") || OPTIONS.contains(field))) {
+                throw Failure.invalid(
+                        "[" + field + "] is not supported here; an action takes a value for each of _index, _id, "
+                                + String.join(", ", OPTIONS));
+            }
+            switch (field) {
+                case "_index" -> name = parser.getString();
+                case "_id" -> id = parser.getString();
+                default -> options.put(field, parser.getString());
+            }
+        }
+        if (parser.nextToken() != JsonToken.END_OBJECT) {
+            throw Failure.invalid("a line holds one action");
+        }
+        return new Head(verb, name, id, options);
+    }
+
+    private static Action.Verb verb(@Nullable String label) {
+        for (Action.Verb verb : VERBS) {
+            if (verb.label.equals(label)) {
+                return verb;
+            }
+        }
+        throw Failure.invalid("expected one of [create, delete, index, update] but found [" + label + "]");
+    }
+}

@@ -1,0 +1,138 @@
+package dev.shardlog.gateway.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.search.Conditions;
+import dev.shardlog.search.Document;
+import dev.shardlog.search.DocumentClient;
+import dev.shardlog.search.Outcome;
+import dev.shardlog.search.query.SourceFilter;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Words the answers about documents as OpenSearch does. */
+final class DocumentJson {
+    private static final int ITEM_BYTES = 200;
+
+    /**
+     * What all the items of one answer share.
+     *
+     * @param copies how many replicas a shard has
+     * @param forced whether the request had {@code refresh=true}
+     * @param unconfirmed whether it asked for a refresh that could not be stored
+     */
+    record Context(int copies, boolean forced, boolean unconfirmed) {}
+
+    private DocumentJson() {}
+
+    static Reply single(Item item, Context context) {
+        ApiError error = item.error();
+        return error != null
+                ? Replies.error(error)
+                : reply(status(item), ITEM_BYTES, out -> {
+                    result(item, context, out);
+                    putUnconfirmed(context, out);
+                });
+    }
+
+    static Reply bulk(List<Item> items, Context context, long tookMillis) {
+        return reply(200, ITEM_BYTES * items.size(), out -> {
+            out.writeNumberProperty("took", tookMillis);
+            out.writeBooleanProperty("errors", items.stream().anyMatch(item -> item.error() != null));
+            putUnconfirmed(context, out);
+            out.writeArrayPropertyStart("items");
+            for (Item item : items) {
+                out.writeStartObject().writeObjectPropertyStart(item.action.verb().label);
+                ApiError error = item.error();
+                if (error == null) {
+                    result(item, context, out);
+                    out.writeNumberProperty("status", status(item));
+                } else {
+                    out.writeStringProperty("_index", item.index).writeStringProperty("_id", item.id);
+                    out.writeNumberProperty("status", error.status());
+                    out.writePOJOProperty("error", error.error().rootCause().getFirst());
+                }
+                out.writeEndObject().writeEndObject();
+            }
+            out.writeEndArray();
+        });
+    }
+
+    private static void putUnconfirmed(Context context, JsonGenerator out) {
+        if (context.unconfirmed()) {
+            out.writeBooleanProperty("unconfirmed", true);
+        }
+    }
+
+    private static int status(Item item) {
+        return switch (item.outcome.kind()) {
+            case CREATED -> 201;
+            case NOT_FOUND -> 404;
+            default -> 200;
+        };
+    }
+
+    private static void result(Item item, Context context, JsonGenerator out) {
+        Outcome outcome = item.outcome;
+        boolean noop = outcome.kind() == Outcome.Kind.NOOP;
+        out.writeStringProperty("_index", item.index).writeStringProperty("_id", item.id);
+        out.writeNumberProperty("_version", outcome.version());
+        out.writeStringProperty("result", outcome.kind().name().toLowerCase(Locale.ROOT));
+        if (context.forced() && !noop) {
+            out.writeBooleanProperty("forced_refresh", true);
+        }
+        out.writeObjectPropertyStart("_shards")
+                .writeNumberProperty("total", noop ? 0 : context.copies())
+                .writeNumberProperty("successful", noop ? 0 : 1)
+                .writeNumberProperty("failed", 0)
+                .writeEndObject();
+        putSeqNo(outcome.seqNo(), out);
+        if (item.action.source() != null) {
+            out.writeObjectPropertyStart("get");
+            putSeqNo(outcome.seqNo(), out);
+            out.writeBooleanProperty("found", true);
+            putSource(item.action.source().apply(outcome.detail()), out);
+            out.writeEndObject();
+        }
+    }
+
+    /** The members of a get's answer. */
+    static void got(DocumentClient.Got got, String id, @Nullable SourceFilter source, JsonGenerator out) {
+        Document document = got.document();
+        out.writeStringProperty("_index", got.index()).writeStringProperty("_id", id);
+        if (document != null) {
+            out.writeNumberProperty("_version", document.version());
+            putSeqNo(document.seqNo(), out);
+        }
+        out.writeBooleanProperty("found", document != null);
+        if (document != null && source != null) {
+            putSource(source.apply(document.source()), out);
+        }
+    }
+
+    private static void putSeqNo(long seqNo, JsonGenerator out) {
+        out.writeNumberProperty("_seq_no", seqNo).writeNumberProperty("_primary_term", Conditions.PRIMARY_TERM);
+    }
+
+    private static void putSource(byte[] source, JsonGenerator out) {
+        out.writeName("_source").writeRawValue(new String(source, UTF_8));
+    }
+
+    /** An answer that is one object with these members. */
+    static Reply reply(int status, int expectedBytes, Consumer<JsonGenerator> members) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream(expectedBytes);
+        try (JsonGenerator out = ApiJson.MAPPER.createGenerator(body)) {
+            members.accept(out.writeStartObject());
+            out.writeEndObject();
+        }
+        return Replies.json(status, body.toByteArray());
+    }
+}

@@ -1,0 +1,189 @@
+package dev.shardlog.gateway.documents;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.JsonBody;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.search.Document;
+import dev.shardlog.search.DocumentClient;
+import dev.shardlog.search.query.SourceFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Reads documents by id. */
+public final class GetEndpoints {
+    private static final int MAX_IDS = 10_000;
+    private static final int MAX_SOURCE_BYTES = 64 << 20;
+    /** An {@code _mget} goes in rounds, so that one that is too large is stopped early. */
+    private static final int IDS_PER_ROUND = 100;
+
+    private static final int ANSWER_BYTES = 200;
+
+    private record Wanted(String name, String id, @Nullable SourceFilter source) {}
+
+    /** One document's part of an answer. */
+    private record Answer(int bytes, Consumer<JsonGenerator> members) {}
+
+    private final DocumentClient documents;
+    private final Offload offload;
+
+    public GetEndpoints(DocumentClient documents, Offload offload) {
+        this.documents = documents;
+        this.offload = offload;
+    }
+
+    public void addTo(RouteTable routes) {
+        // Every get is real-time, which also serves a client that would accept less.
+        String[] parameters = Stream.concat(SourceOptions.PARAMETERS.stream(), Stream.of("realtime"))
+                .toArray(String[]::new);
+        routes.add("GET /{index}/_doc/{id}", this::get, parameters);
+        routes.add("GET /{index}/_source/{id}", this::source, parameters);
+        routes.addWithBody("GET,POST /_mget", this::getMany, parameters);
+        routes.addWithBody("GET,POST /{index}/_mget", this::getMany, parameters);
+    }
+
+    private CompletableFuture<Reply> get(ApiCall call) {
+        Wanted wanted = new Wanted(call.index(), call.variable("id"), SourceOptions.of(call.query(), SourceFilter.ALL));
+        return documents.get(wanted.name(), wanted.id()).thenCompose(got -> {
+            Answer answer = answer(wanted, got);
+            return offload.run(
+                    answer.bytes(),
+                    () -> DocumentJson.reply(got.document() == null ? 404 : 200, answer.bytes(), answer.members()));
+        });
+    }
+
+    private CompletableFuture<Reply> source(ApiCall call) {
+        SourceFilter filter = SourceOptions.of(call.query(), SourceFilter.ALL);
+        if (filter == null) {
+            throw Action.invalid("fetching source can not be disabled");
+        }
+        String id = call.variable("id");
+        return documents.get(call.index(), id).thenCompose(got -> {
+            Document document = got.document();
+            if (document == null) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "Document not found [" + got.index() + "]/[" + id + "]");
+            }
+            return offload.run(document.source().length, () -> Replies.json(200, filter.apply(document.source())));
+        });
+    }
+
+    private static Answer answer(Wanted wanted, DocumentClient.Got got) {
+        int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
+        return new Answer(bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
+    }
+
+    private CompletableFuture<Reply> getMany(ApiCall call) {
+        return offload.run(call.body().length, () -> parse(call))
+                .thenCompose(wanted -> gather(wanted, new ArrayList<>(), 0))
+                .thenCompose(answers -> {
+                    int bytes = answers.stream().mapToInt(Answer::bytes).sum();
+                    return offload.run(
+                            bytes,
+                            () -> DocumentJson.reply(200, bytes, out -> {
+                                out.writeArrayPropertyStart("docs");
+                                answers.forEach(answer -> {
+                                    answer.members().accept(out.writeStartObject());
+                                    out.writeEndObject();
+                                });
+                                out.writeEndArray();
+                            }));
+                });
+    }
+
+    /** A missing index is one document's error. A shard that cannot be read fails the whole request. */
+    private CompletableFuture<List<Answer>> gather(List<Wanted> all, List<Answer> answers, long bytes) {
+        if (bytes > MAX_SOURCE_BYTES) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE, "the documents have over " + MAX_SOURCE_BYTES + " bytes, the limit");
+        }
+        if (answers.size() == all.size()) {
+            return completedFuture(answers);
+        }
+        List<Wanted> round = all.subList(answers.size(), Math.min(all.size(), answers.size() + IDS_PER_ROUND));
+        return Futures.all(round.stream()
+                        .map(wanted -> documents
+                                .get(wanted.name(), wanted.id())
+                                .handle((got, error) ->
+                                        error == null ? answer(wanted, got) : refusal(wanted, Failure.of(error))))
+                        .toList())
+                .thenCompose(more -> {
+                    answers.addAll(more);
+                    return gather(
+                            all,
+                            answers,
+                            bytes + more.stream().mapToLong(Answer::bytes).sum());
+                });
+    }
+
+    private static Answer refusal(Wanted wanted, Failure failure) {
+        if (failure.isPassing()) {
+            throw failure;
+        }
+        return new Answer(
+                ANSWER_BYTES,
+                out -> out.writeStringProperty("_index", wanted.name())
+                        .writeStringProperty("_id", wanted.id())
+                        .writePOJOProperty("error", ApiError.of(failure).error()));
+    }
+
+    private static List<Wanted> parse(ApiCall call) {
+        SourceFilter source = SourceOptions.of(call.query(), SourceFilter.ALL);
+        JsonNode body = StrictJson.readObject(call.body(), parser -> parser.<JsonNode>readValueAsTree());
+        allow(body, "docs", "ids");
+        List<Wanted> wanted = new ArrayList<>();
+        for (Map.Entry<String, JsonNode> list : body.properties()) {
+            if (!list.getValue().isArray()) {
+                throw Failure.invalid("'" + list.getKey() + "' must be an array");
+            }
+            for (JsonNode element : list.getValue()) {
+                JsonNode doc = list.getKey().equals("docs")
+                        ? element
+                        : StrictJson.MAPPER.createObjectNode().set("_id", element);
+                allow(doc, "_index", "_id", "_source");
+                wanted.add(new Wanted(
+                        text(doc, "_index", call.optional("index")),
+                        text(doc, "_id", null),
+                        doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : source));
+            }
+        }
+        if (wanted.isEmpty() || wanted.size() > MAX_IDS) {
+            throw Action.invalid("_mget takes 1 to " + MAX_IDS + " documents, not " + wanted.size());
+        }
+        return wanted;
+    }
+
+    private static void allow(JsonNode object, String... fields) {
+        object.propertyNames().stream()
+                .filter(name -> !List.of(fields).contains(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw JsonBody.unknownField(name, fields);
+                });
+    }
+
+    private static String text(JsonNode doc, String field, @Nullable String otherwise) {
+        JsonNode value = doc.path(field);
+        if (value.isString() || value.isNumber()) {
+            return value.asString();
+        }
+        if (otherwise == null || doc.hasNonNull(field)) {
+            throw Action.invalid("each document needs a string for '" + field + "'");
+        }
+        return otherwise;
+    }
+}

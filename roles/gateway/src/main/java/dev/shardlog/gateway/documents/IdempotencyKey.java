@@ -1,0 +1,60 @@
+package dev.shardlog.gateway.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code Idempotency-Key} of a request. Its first use logs a claim in the shard that the key hashes to, under a
+ * producer id made from the key. That shard then takes the same claim for a resend, and any other for a conflict.
+ */
+record IdempotencyKey(String sha256) {
+    static final String HEADER = "Idempotency-Key";
+
+    private static final int MAX_CHARS = 255;
+    /** No index has such a name. */
+    private static final String INDEX = "_keys";
+
+    static @Nullable IdempotencyKey of(@Nullable String header) {
+        if (header == null) {
+            return null;
+        }
+        if (header.isEmpty() || header.length() > MAX_CHARS) {
+            throw Failure.invalid("an " + HEADER + " must have 1 to " + MAX_CHARS + " characters");
+        }
+        return new IdempotencyKey(HexFormat.of().formatHex(Bytes.newSha256().digest(header.getBytes(UTF_8))));
+    }
+
+    long hash() {
+        return HexFormat.fromHexDigitsToLong(sha256, 0, 16);
+    }
+
+    /** It covers the indexes that aliases stand for, so a resend after a swap conflicts and is not logged twice. */
+    Write claim(List<Item> items) {
+        MessageDigest digest = Bytes.newSha256();
+        for (Item item : items) {
+            Action action = item.action;
+            for (byte[] part : List.of(
+                    action.verb().label.getBytes(UTF_8),
+                    item.index.getBytes(UTF_8),
+                    requireNonNullElse(action.id(), "").getBytes(UTF_8),
+                    action.conditions().encode(),
+                    action.doc())) {
+                digest.update(
+                        ByteBuffer.allocate(Integer.BYTES).putInt(part.length).array());
+                digest.update(part);
+            }
+        }
+        String doc = "{\"request\":\"" + HexFormat.of().formatHex(digest.digest()) + "\"}";
+        return Write.of(Op.CLAIM, INDEX, sha256, doc.getBytes(UTF_8));
+    }
+}

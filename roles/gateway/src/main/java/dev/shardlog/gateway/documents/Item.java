@@ -1,0 +1,67 @@
+package dev.shardlog.gateway.documents;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.Conditions;
+import dev.shardlog.search.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** One {@link Action} on its way. The loop and the workers take turns with it, and never share it. */
+final class Item {
+    final Action action;
+    /** The index, once an alias has been resolved. */
+    String index;
+
+    @Nullable
+    String id;
+
+    /** Why it is not known to be in the log. */
+    @Nullable
+    Failure failure;
+
+    @Nullable
+    Ack ack;
+
+    Outcome outcome = Outcome.FORGOTTEN;
+
+    Item(Action action) {
+        this.action = action;
+        this.index = action.name();
+        this.id = action.id();
+        this.failure = action.refusal();
+    }
+
+    Write toWrite(boolean keyed) {
+        Conditions conditions = action.conditions();
+        if (keyed) {
+            conditions = new Conditions(
+                    conditions.check(), conditions.number(), conditions.term(), conditions.flags() | Conditions.KEYED);
+        }
+        return new Write(action.verb().op, index, requireNonNull(id), action.doc(), conditions.encode());
+    }
+
+    /** Null if the write did what it could, which includes finding nothing to delete. */
+    @Nullable
+    ApiError error() {
+        if (ack == null) {
+            return ApiError.of(requireNonNull(failure));
+        }
+        return switch (outcome.kind()) {
+            case CREATED, UPDATED, DELETED, NOOP -> null;
+            case NOT_FOUND ->
+                action.verb() == Action.Verb.DELETE
+                        ? null
+                        : ApiError.of(404, "document_missing_exception", "[" + id + "]: document missing");
+            case CONFLICT -> ApiError.of(Failure.conflict(outcome.reason()));
+            case REJECTED -> ApiError.of(400, "mapper_parsing_exception", outcome.reason());
+            case NO_INDEX -> ApiError.of(404, "index_not_found_exception", outcome.reason());
+            case ACCEPTED, FORGOTTEN ->
+                ApiError.of(Failure.unknown("the write is durable at position " + ack.position() + " of shard "
+                        + ack.shard() + ", but no replica can tell what it did"));
+        };
+    }
+}

@@ -1,0 +1,49 @@
+package dev.shardlog.gateway.documents;
+
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/**
+ * Numbers the requests of clients that do not number their own. Each request in flight borrows a producer, so a shard
+ * remembers no more producers than if every client had its own.
+ */
+final class ProducerPool {
+    static final int MAX_BORROWED = 2048;
+
+    /** Shards forget a producer that sends them nothing for a day. */
+    private static final Duration RETIRE_AFTER = Duration.ofHours(12);
+
+    record Turn(ProducerId producer, long sequence, long issuedNs) {}
+
+    private final Loop loop;
+    private final ArrayDeque<Turn> idle = new ArrayDeque<>();
+    private int borrowed;
+
+    ProducerPool(Loop loop) {
+        this.loop = loop;
+    }
+
+    Turn borrow() {
+        if (borrowed == MAX_BORROWED) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the node is logging " + MAX_BORROWED + " requests");
+        }
+        borrowed++;
+        Turn last = idle.pollLast();
+        return last == null || loop.hasElapsed(last.issuedNs(), RETIRE_AFTER)
+                ? new Turn(ProducerId.issue(loop), 1, loop.nowNs())
+                : new Turn(last.producer(), last.sequence() + 1, last.issuedNs());
+    }
+
+    /** @param expired whether some shard had forgotten the producer, as it then has others of its age */
+    void giveBack(Turn turn, boolean expired) {
+        borrowed--;
+        if (expired) {
+            idle.clear();
+        } else {
+            idle.addLast(turn);
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.shardlog.gateway.documents;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.RouteTable;
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.search.SearchParameters;
+import dev.shardlog.search.Searching;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
+
+/** {@code _search}, {@code _count} and {@code _msearch}. */
+public final class SearchEndpoints {
+    private static final int MOST_SEARCHES = 200;
+    private static final int SEARCHES_AT_ONCE = 8;
+    private static final int MOST_ANSWER_BYTES = 64 << 20;
+
+    /** One search of an {@code _msearch}. */
+    private record Item(String indexes, SearchParameters parameters, byte[] body) {}
+
+    private final Loop loop;
+    private final Searching searching;
+    private final Offload offload;
+
+    public SearchEndpoints(Loop loop, Searching searching, Offload offload) {
+        this.loop = loop;
+        this.searching = searching;
+        this.offload = offload;
+    }
+
+    public void addTo(RouteTable routes) {
+        for (String prefix : List.of("GET,POST ", "GET,POST /{index}")) {
+            routes.addWithBody(prefix + "/_search", this::search, SearchParameters.FOR_SEARCH.toArray(String[]::new));
+            routes.addWithBody(prefix + "/_count", this::count, SearchParameters.FOR_COUNT.toArray(String[]::new));
+            routes.addWithBody(prefix + "/_msearch", this::multiSearch, "typed_keys", "search_type");
+        }
+    }
+
+    private CompletableFuture<Reply> search(ApiCall call) {
+        return searching
+                .search(call.indexes(), new SearchParameters(call.query()), call.body())
+                .thenApply(reply -> Replies.json(reply.status(), reply.json()));
+    }
+
+    private CompletableFuture<Reply> count(ApiCall call) {
+        return searching
+                .count(call.indexes(), new SearchParameters(call.query()), call.body())
+                .thenApply(reply -> Replies.json(reply.status(), reply.json()));
+    }
+
+    private CompletableFuture<Reply> multiSearch(ApiCall call) {
+        long startNs = loop.nowNs();
+        return offload.run(call.body().length, () -> itemsOf(call)).thenCompose(items -> {
+            Batch batch = new Batch(items);
+            return Futures.all(Stream.generate(batch::runRest)
+                            .limit(SEARCHES_AT_ONCE)
+                            .toList())
+                    .thenCompose(done -> {
+                        long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
+                        return offload.run(batch.bytes, () -> batch.reply(took));
+                    });
+        });
+    }
+
+    /** The body has two lines for each search: a header, which may be blank, and the search. */
+    private static List<Item> itemsOf(ApiCall call) {
+        byte[] body = call.body();
+        List<byte[]> lines = new ArrayList<>();
+        for (int start = 0, end = 0; start < body.length && lines.size() <= 2 * MOST_SEARCHES; start = ++end) {
+            while (end < body.length && body[end] != '\n') {
+                end++;
+            }
+            lines.add(Arrays.copyOfRange(body, start, end));
+        }
+        if (lines.isEmpty() || lines.size() % 2 != 0) {
+            throw Failure.invalid("_msearch takes 1 to " + MOST_SEARCHES
+                    + " searches, each as a line for its header and a line for its body");
+        }
+        return IntStream.range(0, lines.size() / 2)
+                .mapToObj(i -> itemOf(call, lines.get(2 * i), lines.get(2 * i + 1)))
+                .toList();
+    }
+
+    private static Item itemOf(ApiCall call, byte[] header, byte[] body) {
+        String indexes = call.indexes();
+        Map<String, String> parameters = new TreeMap<>(call.query());
+        JsonNode json = new String(header, UTF_8).isBlank()
+                ? StrictJson.MAPPER.createObjectNode()
+                : StrictJson.readObject(header, JsonParser::readValueAsTree);
+        for (Map.Entry<String, JsonNode> member : json.properties()) {
+            List<JsonNode> values = member.getValue().isArray()
+                    ? member.getValue().valueStream().toList()
+                    : List.of(member.getValue());
+            if (!List.of("index", "preference", "search_type").contains(member.getKey())
+                    || !values.stream().allMatch(JsonNode::isString)) {
+                throw Failure.invalid(
+                        "[" + member.getKey()
+                                + "] is not supported in a header of _msearch, which takes [index], [preference] and [search_type] as strings");
+            }
+            String text = values.stream().map(JsonNode::asString).collect(Collectors.joining(","));
+            if (member.getKey().equals("index")) {
+                indexes = text;
+            } else {
+                parameters.put(member.getKey(), text);
+            }
+        }
+        return new Item(indexes, new SearchParameters(parameters), body);
+    }
+
+    /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */
+    private final class Batch {
+        private final List<Item> items;
+        private final byte[][] answers;
+        private int started;
+        private long bytes;
+
+        Batch(List<Item> items) {
+            this.items = items;
+            this.answers = new byte[items.size()][];
+        }
+
+        CompletableFuture<Done> runRest() {
+            if (started == items.size()) {
+                return completedFuture(Done.DONE);
+            }
+            int number = started++;
+            Item item = items.get(number);
+            return searching
+                    .search(item.indexes(), item.parameters(), item.body())
+                    .thenApply(reply -> withStatus(reply.json()))
+                    .exceptionally(error -> Replies.error(Failure.of(error)).body())
+                    .thenCompose(answer -> {
+                        answers[number] = answer;
+                        bytes += answer.length;
+                        return runRest();
+                    });
+        }
+
+        private byte[] withStatus(byte[] object) {
+            if (bytes + object.length > MOST_ANSWER_BYTES) {
+                throw new Failure(
+                        Failure.Kind.TOO_LARGE, "the answers of one _msearch may have " + MOST_ANSWER_BYTES + " bytes");
+            }
+            byte[] end = ",\"status\":200}".getBytes(UTF_8);
+            return ByteBuffer.allocate(object.length - 1 + end.length)
+                    .put(object, 0, object.length - 1)
+                    .put(end)
+                    .array();
+        }
+
+        Reply reply(long took) {
+            ByteArrayOutputStream json = new ByteArrayOutputStream();
+            for (int i = 0; i < answers.length; i++) {
+                json.writeBytes((i == 0 ? "{\"took\":" + took + ",\"responses\":[" : ",").getBytes(UTF_8));
+                json.writeBytes(answers[i]);
+            }
+            json.writeBytes("]}".getBytes(UTF_8));
+            return Replies.json(200, json.toByteArray());
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.shardlog.gateway.documents;
+
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.gateway.log.AppendRequest;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.Conditions;
+import dev.shardlog.search.query.SourceFilter;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The body of an update.
+ *
+ * @param flags those of {@link Conditions}
+ */
+record UpdateBody(byte[] doc, int flags, @Nullable SourceFilter source) {
+    static UpdateBody parse(byte[] body, @Nullable SourceFilter otherwise) {
+        try {
+            return StrictJson.readUtf8Object(body, 0, body.length, parser -> read(body, parser, otherwise));
+        } catch (Failure refused) {
+            throw refused.label().isEmpty() ? refused.as("x_content_parse_exception") : refused;
+        }
+    }
+
+    private static UpdateBody read(byte[] body, JsonParser parser, @Nullable SourceFilter otherwise) {
+        byte[] doc = null;
+        boolean upsert = false;
+        boolean detectNoop = true;
+        SourceFilter source = otherwise;
+        for (String field = parser.nextName(); field != null; field = parser.nextName()) {
+            parser.nextToken();
+            switch (field) {
+                case "doc" -> doc = AppendRequest.doc(body, parser);
+                case "doc_as_upsert" -> upsert = flag(parser);
+                case "detect_noop" -> detectNoop = flag(parser);
+                case "_source" -> source = SourceFilter.parse(parser.<JsonNode>readValueAsTree());
+                default ->
+                    throw Failure.invalid("[" + field + "] is not supported in an update, which takes doc,"
+                            + " doc_as_upsert, detect_noop and _source");
+            }
+        }
+        if (doc == null) {
+            throw Action.invalid("doc is missing");
+        }
+        int flags = (upsert ? Conditions.OR_CREATE : 0)
+                | (detectNoop ? Conditions.SKIP_NOOP : 0)
+                | (source != null ? Conditions.WITH_SOURCE : 0);
+        return new UpdateBody(doc, flags, source);
+    }
+
+    private static boolean flag(JsonParser parser) {
+        return switch (parser.getString()) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw Failure.invalid("[" + parser.currentName() + "] must be true or false");
+        };
+    }
+
+    boolean has(int flag) {
+        return (flags & flag) != 0;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.shardlog.gateway.http;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.search.JsonReply;
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+
+/** Builds answers. */
+public final class Replies {
+    private static final String JSON = "application/json; charset=UTF-8";
+
+    private Replies() {}
+
+    public static Reply json(int status, byte[] body) {
+        return Reply.of(status, JSON, body);
+    }
+
+    public static CompletableFuture<Reply> of(CompletableFuture<JsonReply> answer) {
+        return answer.thenApply(reply -> json(reply.status(), reply.json()));
+    }
+
+    public static Reply ok(Object value) {
+        return json(200, ApiJson.encode(value));
+    }
+
+    public static Reply acknowledged() {
+        return ok(Map.of("acknowledged", true));
+    }
+
+    public static Reply error(Failure failure) {
+        return error(ApiError.of(failure));
+    }
+
+    public static Reply error(ApiError error) {
+        return json(error.status(), ApiJson.encode(error));
+    }
+
+    public static Reply withHeader(Reply reply, String name, String value) {
+        Map<String, String> headers = new TreeMap<>(reply.headers());
+        headers.put(name, value);
+        return new Reply(reply.status(), headers, reply.body());
+    }
+
+    /** An error is left whole. */
+    static Reply filtered(Reply reply, FilterPath filter) {
+        return !JSON.equals(reply.headers().get("Content-Type"))
+                        || (reply.status() >= 400
+                                && ApiJson.MAPPER.readTree(reply.body()).has("error"))
+                ? reply
+                : new Reply(reply.status(), reply.headers(), filter.apply(reply.body()));
+    }
+
+    /** The same answer, laid out for people. */
+    public static Reply indented(Reply reply) {
+        if (!JSON.equals(reply.headers().get("Content-Type"))) {
+            return reply;
+        }
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (JsonParser in = ApiJson.MAPPER.createParser(reply.body());
+                JsonGenerator out =
+                        ApiJson.MAPPER.writerWithDefaultPrettyPrinter().createGenerator(body)) {
+            while (in.nextToken() != null) {
+                if (in.currentToken().isNumeric()) {
+                    out.writeNumber(in.getString());
+                } else {
+                    out.copyCurrentEvent(in);
+                }
+            }
+        }
+        body.write('\n');
+        return new Reply(reply.status(), reply.headers(), body.toByteArray());
+    }
+}

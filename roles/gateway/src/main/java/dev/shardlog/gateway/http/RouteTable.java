@@ -1,0 +1,154 @@
+package dev.shardlog.gateway.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiError;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.runtime.Principal.Right;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Finds a request's endpoint. A parameter or a body that the endpoint does not take is refused, never ignored. */
+public final class RouteTable {
+    private static final String PRETTY = "pretty";
+    private static final String FILTER_PATH = "filter_path";
+
+    /** Answers a request. It refuses by throwing a {@link Failure}, or by failing with one. */
+    public interface Endpoint {
+        CompletableFuture<Reply> answer(ApiCall call);
+    }
+
+    /**
+     * What to do with a request.
+     *
+     * @param route the method and the path's pattern, which are few enough to label metrics
+     */
+    public record Match(String route, boolean pretty, Supplier<CompletableFuture<Reply>> answer) {}
+
+    private record Route(
+            List<String> methods,
+            String path,
+            List<String> parts,
+            List<String> parameters,
+            boolean takesBody,
+            Endpoint endpoint) {
+        boolean fits(List<String> requested) {
+            return parts.size() == requested.size()
+                    && IntStream.range(0, parts.size()).allMatch(i -> fits(parts.get(i), requested.get(i)));
+        }
+
+        /** Names that start with an underscore belong to the API, so they are never taken for an index. */
+        private static boolean fits(String part, String requested) {
+            return part.startsWith("{")
+                    ? !requested.isEmpty()
+                            && !(part.equals("{index}") && requested.startsWith("_") && !requested.equals("_all"))
+                    : part.equals(requested);
+        }
+    }
+
+    private final List<Route> routes = new ArrayList<>();
+    private final Map<String, List<Right>> rights = new TreeMap<>();
+    private final Offload offload;
+    private final Gzip gzip;
+
+    public RouteTable(Offload offload, Gzip gzip) {
+        this.offload = offload;
+        this.gzip = gzip;
+    }
+
+    /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
+    public void add(String route, Endpoint endpoint, String... parameters) {
+        add(route, endpoint, List.of(parameters), false);
+    }
+
+    public void addWithBody(String route, Endpoint endpoint, String... parameters) {
+        add(route, endpoint, List.of(parameters), true);
+    }
+
+    private void add(String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {
+        String[] words = route.split(" ", 2);
+        List<String> methods = List.of(words[0].split(",", -1));
+        routes.add(new Route(methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
+    }
+
+    public Match match(HttpServer.Call request, Principal caller) {
+        RequestTarget target;
+        try {
+            target = RequestTarget.parse(request.uri());
+        } catch (Failure malformed) {
+            return refuse(Replies.error(malformed), false);
+        }
+        boolean pretty = !target.query().getOrDefault(PRETTY, "false").equals("false");
+        String method = request.method().equals("HEAD") ? "GET" : request.method();
+        Set<String> allowed = new TreeSet<>();
+        for (Route route : routes) {
+            if (route.fits(target.path())) {
+                if (route.methods().contains(method)) {
+                    String name = method + " " + route.path();
+                    List<Right> anyOf = rights.computeIfAbsent(name, Rights::anyOf);
+                    return new Match(
+                            name,
+                            pretty,
+                            () -> anyOf.stream().anyMatch(caller::may)
+                                    ? call(route, target, request, caller)
+                                    : Rights.forbidden(caller.lacks(anyOf.getFirst())));
+                }
+                allowed.addAll(route.methods());
+            }
+        }
+        String unsupported = request.method() + " /" + String.join("/", target.path()) + " is not supported";
+        if (allowed.isEmpty()) {
+            return refuse(Replies.error(Failure.invalid(unsupported)), pretty);
+        }
+        String methods = String.join(", ", allowed);
+        ApiError error = ApiError.of(405, "method_not_allowed_exception", unsupported + "; that path takes " + methods);
+        return refuse(Replies.withHeader(Replies.error(error), "Allow", methods), pretty);
+    }
+
+    private static Match refuse(Reply reply, boolean pretty) {
+        return new Match("unsupported", pretty, () -> completedFuture(reply));
+    }
+
+    private CompletableFuture<Reply> call(
+            Route route, RequestTarget target, HttpServer.Call request, Principal caller) {
+        for (String parameter : target.query().keySet()) {
+            if (!parameter.equals(PRETTY)
+                    && !parameter.equals(FILTER_PATH)
+                    && !route.parameters().contains(parameter)) {
+                throw Failure.invalid("the parameter '" + parameter + "' is not supported on " + route.path()
+                        + (route.parameters().isEmpty()
+                                ? ""
+                                : ", which takes " + String.join(", ", route.parameters())));
+            }
+        }
+        Map<String, String> variables = new TreeMap<>();
+        for (int i = 0; i < route.parts().size(); i++) {
+            variables.put(route.parts().get(i), target.path().get(i));
+        }
+
+        FilterPath filter = target.query().containsKey(FILTER_PATH)
+                ? FilterPath.parse(target.query().get(FILTER_PATH))
+                : null;
+        return gzip.inflated(request, body -> {
+                    if (!route.takesBody() && body.length > 0) {
+                        JsonBody.parse(body);
+                    }
+                    return route.endpoint()
+                            .answer(new ApiCall(caller, variables, target.query(), request.headers(), body));
+                })
+                .thenCompose(reply -> filter == null
+                        ? completedFuture(reply)
+                        : offload.run(reply.body().length, () -> Replies.filtered(reply, filter)));
+    }
+}

@@ -1,0 +1,169 @@
+package dev.shardlog.gateway.log;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ConsumerList;
+import dev.shardlog.client.api.ConsumerList.ConsumerView;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Holdback;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Subscription;
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.JsonBody;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/** Registers the readers that cleanup waits for. Indexers are listed too, but only they move their own positions. */
+public final class ConsumerEndpoints {
+    public static final int MAX_CONSUMERS = 256;
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+    private final Metadata metadata;
+    private final Surveyor surveyor;
+    private final Offload offload;
+    private final Operators operators;
+
+    public ConsumerEndpoints(Metadata metadata, Surveyor surveyor, Offload offload, Operators operators) {
+        this.operators = operators;
+        this.metadata = metadata;
+        this.surveyor = surveyor;
+        this.offload = offload;
+    }
+
+    public CompletableFuture<Reply> list(ApiCall call) {
+        long nowMicros = surveyor.nowMicros();
+        return surveyor.synced()
+                .thenCompose(state -> surveyor.tails(state, state.shardNumbers())
+                        .thenCompose(tails ->
+                                offload.run(() -> Replies.ok(new ConsumerList(views(state, tails, nowMicros))))));
+    }
+
+    public CompletableFuture<Reply> register(ApiCall call) {
+        String name = call.variable("name");
+        if (!NAME.matcher(name).matches()) {
+            throw Failure.invalid("invalid consumer name '" + name + "': it must have up to 128 letters, digits, dots,"
+                    + " dashes and underscores, and start with a letter or a digit");
+        }
+        return surveyor.synced()
+                .thenCompose(state -> {
+                    checkIsNoIndexer(state, name);
+                    if (state.consumers().containsKey(name)) {
+                        return completedFuture(state);
+                    }
+                    if (state.consumers().values().stream()
+                                    .filter(other -> !other.indexer())
+                                    .count()
+                            >= MAX_CONSUMERS) {
+                        throw Failure.invalid("there are " + MAX_CONSUMERS + " consumers, which is the limit");
+                    }
+                    return metadata.commit(new Command.Subscribe(name));
+                })
+                .thenApply(state ->
+                        Replies.ok(view(state, name, changeable(state, name), Map.of(), surveyor.nowMicros())));
+    }
+
+    public CompletableFuture<Reply> remove(ApiCall call) {
+        String name = call.variable("name");
+        return surveyor.synced()
+                .thenCompose(state -> operators.commit(
+                        call,
+                        new Command.Unsubscribe(name, changeable(state, name).generation())))
+                .thenApply(state -> Replies.acknowledged());
+    }
+
+    /** A position never moves back, so a mistaken one beyond the tail would give up writes that nobody has read. */
+    public CompletableFuture<Reply> commit(ApiCall call) {
+        String name = call.variable("name");
+        JsonBody listed = JsonBody.parse(call.body(), "positions").object("positions");
+        NavigableMap<Integer, Long> positions = new TreeMap<>();
+        listed.fields().forEach(shard -> positions.put(ApiCall.shardNumber(shard), listed.number(shard)));
+        return surveyor.synced().thenCompose(state -> {
+            Subscription consumer = changeable(state, name);
+            if (!positions.isEmpty() && positions.lastKey() >= state.shards().size()) {
+                throw Failure.invalid("no shard " + positions.lastKey() + "; the shards are 0-"
+                        + (state.shards().size() - 1));
+            }
+            positions
+                    .entrySet()
+                    .removeIf(entry -> entry.getValue() <= consumer.positions().getOrDefault(entry.getKey(), 0L));
+            if (positions.isEmpty()) {
+                return completedFuture(Replies.acknowledged());
+            }
+            List<Integer> inDoubt = positions.entrySet().stream()
+                    .filter(entry -> entry.getValue() > leastTail(state.shard(entry.getKey())))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            return surveyor.tails(state, inDoubt)
+                    .thenCompose(tails -> {
+                        inDoubt.forEach(shard -> checkWithinTail(shard, requireNonNull(positions.get(shard)), tails));
+                        return metadata.commit(new Command.Pass(name, consumer.generation(), positions));
+                    })
+                    .thenApply(passed -> Replies.acknowledged());
+        });
+    }
+
+    private static void checkWithinTail(int shard, long position, Map<Integer, Long> tails) {
+        Long tail = tails.get(shard);
+        if (tail == null) {
+            throw Failure.retryable("shard " + shard + " has no reachable writer to confirm position " + position);
+        }
+        if (position > tail) {
+            throw Failure.invalid("position " + position + " is beyond the tail of shard " + shard + ", " + tail);
+        }
+    }
+
+    private static Subscription changeable(ClusterState state, String name) {
+        checkIsNoIndexer(state, name);
+        Subscription consumer = state.consumers().get(name);
+        if (consumer == null) {
+            throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+        }
+        return consumer;
+    }
+
+    private static void checkIsNoIndexer(ClusterState state, String name) {
+        Subscription consumer = state.consumers().get(name);
+        if (state.settings().expected().get(name) == Role.INDEXER || (consumer != null && consumer.indexer())) {
+            throw Failure.invalid("'" + name + "' is an indexer, which keeps its own positions");
+        }
+    }
+
+    /** What the chain alone proves of the tail. */
+    private static long leastTail(Shard shard) {
+        Segment open = shard.chain().open();
+        return open == null ? 0 : open.start();
+    }
+
+    public static List<ConsumerView> views(ClusterState state, Map<Integer, Long> tails, long nowMicros) {
+        return state.consumers().entrySet().stream()
+                .map(consumer -> view(state, consumer.getKey(), consumer.getValue(), tails, nowMicros))
+                .toList();
+    }
+
+    private static ConsumerView view(
+            ClusterState state, String name, Subscription consumer, Map<Integer, Long> tails, long nowMicros) {
+        long lag = 0;
+        for (Map.Entry<Integer, Long> position : consumer.positions().entrySet()) {
+            Shard shard = state.shard(position.getKey());
+            lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
+        }
+        Holdback held = Holdback.of(state, name, backend -> true, nowMicros);
+        return new ConsumerView(name, consumer.indexer(), lag, held.bytes(), held.overdueBytes(), consumer.positions());
+    }
+}

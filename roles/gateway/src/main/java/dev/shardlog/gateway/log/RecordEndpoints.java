@@ -1,0 +1,113 @@
+package dev.shardlog.gateway.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.LogPage;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.gateway.http.StrictJson;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import tools.jackson.core.JsonGenerator;
+
+/** Reads a shard's log. */
+public final class RecordEndpoints {
+    static final int MAX_READS = 4096;
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+    private static final int DEFAULT_LIMIT = 1000;
+    private static final int MAX_LIMIT = 100_000;
+    private static final int GUESSED_RECORD_BYTES = 1 << 10;
+    private static final int MIN_PAGE_BYTES = 16 << 10;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+    /** Pages shrink as readers multiply, so that many of them cost round trips and not memory. */
+    private static final int SHARED_BYTES = 32 << 20;
+
+    private final Metadata metadata;
+    private final ClusterCalls cluster;
+    private final Offload offload;
+    private int reads;
+
+    public RecordEndpoints(Metadata metadata, ClusterCalls cluster, Offload offload) {
+        this.metadata = metadata;
+        this.cluster = cluster;
+        this.offload = offload;
+    }
+
+    public CompletableFuture<Reply> read(ApiCall call) {
+        Shard shard = Surveyor.known(metadata).shard(call.shard());
+        long from = call.number("from", 0, shard.chain().head());
+        int limit = (int) Math.min(MAX_LIMIT, call.number("limit", 1, DEFAULT_LIMIT));
+        Duration wait = call.duration("wait", MAX_WAIT);
+        boolean packed = call.headers().get("Accept", "").contains(LogPage.MEDIA_TYPE);
+        if (reads == MAX_READS) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the node has " + MAX_READS + " reads of the log open");
+        }
+        int wanted = Math.min(limit * GUESSED_RECORD_BYTES, SHARED_BYTES / (reads + 1));
+        CompletableFuture<Supplier<LogPage>> read =
+                cluster.read(shard.number(), from, Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES), wait);
+        reads++;
+        return read.thenCompose(page -> offload.run(() -> render(cut(page.get(), from, limit), packed)))
+                .whenComplete((reply, error) -> reads--);
+    }
+
+    private static LogPage cut(LogPage page, long from, int limit) {
+        List<LogRecord> records =
+                page.records().subList(0, Math.min(limit, page.records().size()));
+        for (int i = 0; i < records.size(); i++) {
+            if (records.get(i).position() != from + i) {
+                throw new IllegalStateException("a page from " + from + " skips position " + (from + i));
+            }
+        }
+        return new LogPage(records, from + records.size(), page.segment(), page.backend());
+    }
+
+    private static Reply render(LogPage page, boolean packed) {
+        if (packed) {
+            return Reply.of(200, LogPage.MEDIA_TYPE, page.pack());
+        }
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try (JsonGenerator out = ApiJson.MAPPER.createGenerator(body)) {
+            out.writeStartObject().writeArrayPropertyStart("records");
+            page.records().forEach(record -> render(record, page, out));
+            out.writeEndArray().writeNumberProperty("next", page.next()).writeEndObject();
+        }
+        return Replies.json(200, body.toByteArray());
+    }
+
+    private static void render(LogRecord record, LogPage page, JsonGenerator out) {
+        Write write = record.write();
+        out.writeStartObject()
+                .writeNumberProperty("position", record.position())
+                .writeNumberProperty("timestamp", record.timestamp())
+                .writeStringProperty("segment", page.segment())
+                .writeStringProperty("backend", page.backend())
+                .writeStringProperty("index", write.index())
+                .writeStringProperty("op", write.op().label())
+                .writeStringProperty("id", write.id());
+        if (write.conditions().length > 0) {
+            out.writeBinaryProperty("conditions_base64", write.conditions());
+        }
+        // Writers log what a binary client sends without parsing it, so a doc may hold anything.
+        if (write.doc().length > 0 && StrictJson.isObject(write.doc())) {
+            out.writeName("doc").writeRawValue(new String(write.doc(), UTF_8));
+        } else if (write.doc().length > 0 || write.op() != Op.DELETE) {
+            out.writeBinaryProperty("doc_base64", write.doc());
+        }
+        out.writeEndObject();
+    }
+}

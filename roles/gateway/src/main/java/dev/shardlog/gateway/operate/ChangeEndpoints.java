@@ -1,0 +1,79 @@
+package dev.shardlog.gateway.operate;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.BackendList;
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.JsonBody;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Offload;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes orders that change what the cluster is made of. The coordinator carries them out. */
+public final class ChangeEndpoints {
+    private final Operators operators;
+    private final Surveyor surveyor;
+    private final Offload offload;
+
+    public ChangeEndpoints(Operators operators, Surveyor surveyor, Offload offload) {
+        this.operators = operators;
+        this.surveyor = surveyor;
+        this.offload = offload;
+    }
+
+    public CompletableFuture<Reply> backends(ApiCall call) {
+        return surveyor.synced()
+                .thenCompose(state -> offload.run(() -> Replies.ok(new BackendList(state.backends().values().stream()
+                        .map(spec -> view(state, spec))
+                        .toList()))));
+    }
+
+    public CompletableFuture<Reply> startDrain(ApiCall call) {
+        JsonBody body = JsonBody.parse(call.body(), "to", "bytes_per_second");
+        return order(
+                call,
+                new Command.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second")));
+    }
+
+    public CompletableFuture<Reply> cancelDrain(ApiCall call) {
+        return surveyor.synced().thenCompose(state -> {
+            BackendSpec spec = state.backend(call.variable("backend"));
+            return spec.drain() == null
+                    ? completedFuture(Replies.acknowledged())
+                    : order(call, new Command.EndDrain(spec.name(), spec.drain()));
+        });
+    }
+
+    public CompletableFuture<Reply> removeNode(ApiCall call) {
+        return order(call, new Command.Dismiss(call.variable("node")));
+    }
+
+    private CompletableFuture<Reply> order(ApiCall call, Command command) {
+        return operators.commit(call, command).thenApply(state -> Replies.acknowledged());
+    }
+
+    private static BackendList.BackendView view(ClusterState state, BackendSpec spec) {
+        List<Segment> held = state.shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.backend().equals(spec.name()))
+                .toList();
+        return new BackendList.BackendView(
+                spec.name(),
+                spec.servedBy().label(),
+                spec.excluded(),
+                held.size(),
+                held.stream()
+                        .mapToLong(segment ->
+                                segment.end() == null ? 0 : segment.end().bytes())
+                        .sum(),
+                spec.drain() == null ? null : spec.drain().to());
+    }
+}

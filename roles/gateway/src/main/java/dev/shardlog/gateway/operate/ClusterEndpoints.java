@@ -1,0 +1,122 @@
+package dev.shardlog.gateway.operate;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
+import java.util.concurrent.CompletableFuture;
+
+/** The cluster's health and its nodes. */
+public final class ClusterEndpoints {
+    record About(String name, String clusterName, String clusterUuid, Dialect version, String tagline) {}
+
+    /** The API that this one is a subset of. OpenSearch's clients require every one of these fields. */
+    record Dialect(
+            String distribution,
+            String number,
+            String buildType,
+            String buildHash,
+            String buildDate,
+            boolean buildSnapshot,
+            String luceneVersion,
+            String minimumWireCompatibilityVersion,
+            String minimumIndexCompatibilityVersion) {}
+
+    private static final Dialect DIALECT =
+            new Dialect("opensearch", "3.5.0", "shardlog", "unknown", "unknown", false, "10", "3.5.0", "3.5.0");
+
+    private final String node;
+    private final Metadata metadata;
+    private final ClusterCalls cluster;
+    private final Surveyor surveyor;
+    private final Offload offload;
+    private final Operators operators;
+
+    public ClusterEndpoints(
+            String node,
+            Metadata metadata,
+            ClusterCalls cluster,
+            Surveyor surveyor,
+            Offload offload,
+            Operators operators) {
+        this.operators = operators;
+        this.cluster = cluster;
+        this.node = node;
+        this.metadata = metadata;
+        this.surveyor = surveyor;
+        this.offload = offload;
+    }
+
+    /** It asks nobody, so clients use it to tell a hung node from a slow request. */
+    public CompletableFuture<Reply> about(ApiCall call) {
+        String id = metadata.state().settings().id();
+        return completedFuture(
+                Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves")));
+    }
+
+    public CompletableFuture<Reply> health(ApiCall call) {
+        return surveyor.survey()
+                .thenCompose(survey ->
+                        offload.run(() -> Replies.ok(Diagnosis.of(survey).health())));
+    }
+
+    public CompletableFuture<Reply> status(ApiCall call) {
+        return surveyor.survey().thenCompose(survey -> offload.run(() -> Replies.ok(Diagnosis.of(survey))));
+    }
+
+    /**
+     * Metadata members that wait for another have no leader, so they are told directly. A node that has never heard
+     * from them knows no names, so their addresses do as well.
+     */
+    public CompletableFuture<Reply> declareLost(ApiCall call) {
+        String name = call.variable("node");
+        Member member = metadata.state().members().get(name);
+        if (member == null ? !name.contains(":") : member.role() != Role.METADATA) {
+            return recordLost(call, name);
+        }
+        return cluster.stopWaitingFor(member == null ? Address.parse(name) : member.address())
+                .thenCompose(told -> {
+                    if (!told.isEmpty()) {
+                        return completedFuture(Replies.acknowledged());
+                    }
+                    if (member == null) {
+                        throw Failure.conflict("no metadata member is waiting for " + name);
+                    }
+                    return recordLost(call, name);
+                });
+    }
+
+    /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
+    private CompletableFuture<Reply> recordLost(ApiCall call, String name) {
+        return surveyor.synced().thenCompose(state -> {
+            Member member = state.members().get(name);
+            if (member == null) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no node '" + name + "' has joined the cluster");
+            }
+            if (member.up()) {
+                throw Failure.conflict(name + " is up; only a node that is down can be declared lost");
+            }
+            return operators
+                    .commit(call, new Command.Judge(name, member.incarnation(), Liveness.LOST))
+                    .thenApply(judged -> {
+                        Member now = judged.members().get(name);
+                        if (now != null && now.liveness() != Liveness.LOST) {
+                            throw Failure.conflict(name + " has started again meanwhile");
+                        }
+                        return Replies.acknowledged();
+                    });
+        });
+    }
+}

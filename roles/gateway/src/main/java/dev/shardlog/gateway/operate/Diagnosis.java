@@ -1,0 +1,244 @@
+package dev.shardlog.gateway.operate;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.client.api.Status.NodeView;
+import dev.shardlog.client.api.Switching;
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Traffic;
+import dev.shardlog.gateway.calls.Survey;
+import dev.shardlog.gateway.log.ConsumerEndpoints;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Condition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Judges a {@link Survey}. Whatever is not known counts against green. */
+final class Diagnosis {
+    private static final String UP = "up";
+    private static final String ABSENT = "absent";
+
+    private final Survey survey;
+    private final ClusterState state;
+
+    private Diagnosis(Survey survey) {
+        this.survey = survey;
+        this.state = survey.state();
+    }
+
+    static Status of(Survey survey) {
+        return new Diagnosis(survey).status();
+    }
+
+    private Status status() {
+        Set<String> full = state.backends().keySet().stream()
+                .filter(backend -> room(backend).refusesWrites())
+                .collect(Collectors.toSet());
+        List<Integer> unwritable = shardsWhere(shard -> !takesWrites(shard, full));
+        List<Integer> unsearchable = shardsWhere(shard -> !answersQueries(shard));
+        List<NodeView> nodes = nodes();
+        Map<String, Integer> backends = new TreeMap<>();
+        state.backends().keySet().forEach(backend -> backends.put(backend, 0));
+        state.shards().forEach(shard -> backends.merge(shard.backend(), 1, Integer::sum));
+        Set<Integer> held = state.held();
+        return new Status(
+                state.settings().id(),
+                health(unwritable, unsearchable, nodes),
+                survey.confirmed(),
+                state.order().version(),
+                state.shards().size(),
+                backends,
+                shardsWhere(shard -> !shard.hasArrived() && !held.contains(shard.number()) && !hasFallenBack(shard)),
+                unwritable,
+                unsearchable,
+                new Switching(
+                        state.backends().values().stream().map(this::view).toList(),
+                        PlanEndpoints.views(state),
+                        List.copyOf(held),
+                        shardsWhere(this::hasFallenBack)),
+                nodes,
+                ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()));
+    }
+
+    private Switching.BackendView view(BackendSpec backend) {
+        Traffic traffic = Traffic.of(state, conditions(), backend.name());
+        return new Switching.BackendView(
+                backend.name(),
+                ShardSet.format(shardsWhere(shard -> shard.backend().equals(backend.name()))),
+                backend.excluded(),
+                room(backend.name()).freeBytes(),
+                traffic.writes(),
+                traffic.refused(),
+                traffic.p50Micros(),
+                traffic.p99Micros());
+    }
+
+    private boolean hasFallenBack(Shard shard) {
+        Segment open = shard.chain().open();
+        return open != null
+                && !open.backend().equals(shard.target())
+                && Traffic.of(condition(shard.owner()), shard.target()).distrusted() > 0;
+    }
+
+    private Room room(String backend) {
+        return new Room(state, conditions(), backend);
+    }
+
+    private Map<String, Condition> conditions() {
+        return requireNonNullElse(survey.conditions(), Map.of());
+    }
+
+    private Health health(List<Integer> unwritable, List<Integer> unsearchable, List<NodeView> nodes) {
+        List<String> reasons = new ArrayList<>();
+        if (!state.isCreated()) {
+            reasons.add("this node has not heard from the metadata store yet");
+            reasons.addAll(metadataWaits());
+            return new Health(Health.Color.RED, reasons);
+        }
+        if (!unwritable.isEmpty()) {
+            reasons.add("no writes are taken by " + describe(unwritable));
+        }
+        if (!unsearchable.isEmpty()) {
+            reasons.add("no replica answers queries for " + describe(unsearchable));
+        }
+        boolean red = !reasons.isEmpty();
+        if (!survey.confirmed() || survey.conditions() == null) {
+            reasons.add("the metadata store does not answer, so this is the last that this node knew");
+            reasons.addAll(metadataWaits());
+        }
+        survey.obstacles().forEach((backend, obstacle) -> {
+            if (state.shards().stream().anyMatch(shard -> uses(shard, backend))) {
+                reasons.add(obstacle);
+            }
+        });
+        state.backends()
+                .keySet()
+                .forEach(backend -> room(backend).complaint(survey.atMicros()).ifPresent(reasons::add));
+        List<Integer> away = shardsWhere(this::hasFallenBack);
+        if (!away.isEmpty()) {
+            reasons.add(describe(away) + " fell back to another backend");
+        }
+        for (NodeView node : nodes) {
+            if (!node.liveness().equals(UP)) {
+                reasons.add(
+                        node.name() + (node.liveness().equals(ABSENT) ? " has not joined" : " is " + node.liveness()));
+            } else if (!node.waitingFor().isEmpty()) {
+                reasons.add(node.name() + " waits: " + node.waitingFor());
+            }
+        }
+        List<Integer> exposed = shardsWhere(this::isShortOfCopies);
+        if (!exposed.isEmpty()) {
+            reasons.add("new writes get fewer than three copies in " + describe(exposed));
+        }
+        return new Health(
+                red ? Health.Color.RED : reasons.isEmpty() ? Health.Color.GREEN : Health.Color.YELLOW, reasons);
+    }
+
+    private List<String> metadataWaits() {
+        return survey.metadataWaits().entrySet().stream()
+                .map(wait -> "the metadata member at " + wait.getKey() + ": " + wait.getValue())
+                .toList();
+    }
+
+    private static boolean uses(Shard shard, String backend) {
+        return shard.desired().equals(backend) || shard.backend().equals(backend);
+    }
+
+    /** A writer needs no metadata to go on, but cannot confirm its tails without it. */
+    private boolean takesWrites(Shard shard, Set<String> fullBackends) {
+        Segment open = shard.chain().open();
+        if (open == null
+                || !shard.isOpen()
+                || survey.obstacles().containsKey(open.backend())
+                || fullBackends.contains(open.backend())) {
+            return false;
+        }
+        return survey.confirmed()
+                ? survey.tails().containsKey(shard.number())
+                : survey.answering().contains(shard.owner());
+    }
+
+    private boolean answersQueries(Shard shard) {
+        return shard.replicas().isEmpty()
+                || shard.replicas().stream()
+                        .map(state.members()::get)
+                        .anyMatch(replica -> replica != null
+                                && replica.up()
+                                && (condition(replica.name()).ready()
+                                        || condition(replica.name()).figures().getOrDefault("serving", 0L) == 1));
+    }
+
+    /** Brokers report the ended segments that they lack. An open one shows here before any heartbeat can say so. */
+    private boolean isShortOfCopies(Shard shard) {
+        Segment open = shard.chain().open();
+        return open != null && open.placement().holders().stream().anyMatch(this::isFormerBroker);
+    }
+
+    private boolean isFormerBroker(Placement.Holder holder) {
+        Member member = state.members().get(holder.name());
+        return member != null
+                && member.role() == Role.BROKER
+                && (!member.up() || member.incarnation() != holder.incarnation());
+    }
+
+    private Condition condition(String node) {
+        Map<String, Condition> conditions = survey.conditions();
+        return conditions == null ? Condition.READY : conditions.getOrDefault(node, Condition.STARTING);
+    }
+
+    private List<NodeView> nodes() {
+        Map<String, Integer> shards = new HashMap<>();
+        for (Shard shard : state.shards()) {
+            shards.merge(shard.owner(), 1, Integer::sum);
+            shard.replicas().forEach(replica -> shards.merge(replica, 1, Integer::sum));
+        }
+        Map<String, NodeView> nodes = new TreeMap<>();
+        state.settings()
+                .expected()
+                .forEach((name, role) -> nodes.put(
+                        name,
+                        new NodeView(name, role.label(), "", ABSENT, "", shards.getOrDefault(name, 0), "", Map.of())));
+        for (Member member : state.members().values()) {
+            // A node that was never part of the plan, and is gone for good, is no longer one of the cluster's.
+            if (member.liveness() != Liveness.LOST || nodes.containsKey(member.name())) {
+                Condition condition = member.up() ? condition(member.name()) : Condition.READY;
+                nodes.put(
+                        member.name(),
+                        new NodeView(
+                                member.name(),
+                                member.role().label(),
+                                member.zone(),
+                                member.liveness().name().toLowerCase(Locale.ROOT),
+                                member.http(),
+                                shards.getOrDefault(member.name(), 0),
+                                condition.waitingFor(),
+                                new TreeMap<>(condition.figures())));
+            }
+        }
+        return List.copyOf(nodes.values());
+    }
+
+    private List<Integer> shardsWhere(Predicate<Shard> test) {
+        return state.shards().stream().filter(test).map(Shard::number).toList();
+    }
+
+    private static String describe(List<Integer> shards) {
+        return (shards.size() == 1 ? "shard " : "shards ") + ShardSet.format(shards);
+    }
+}

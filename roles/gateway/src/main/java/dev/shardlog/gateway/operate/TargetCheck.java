@@ -1,0 +1,122 @@
+package dev.shardlog.gateway.operate;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.Sizes;
+import dev.shardlog.client.api.SwitchOrder.Check;
+import dev.shardlog.client.api.SwitchOrder.Trial;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Traffic;
+import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The preflight of a switch: the target's servers, its space, and a trial from every writer that answers.
+ *
+ * <p>A move to somewhere new is refused if any of those writers fails, or if the target is too slow. A back-out is refused
+ * only if it cannot work at all, since the operator may be fleeing something worse.
+ */
+public final class TargetCheck {
+    /** Writes that wait this long are refused. */
+    private static final long TOO_SLOW_MICROS = 2_000_000;
+
+    private final Loop loop;
+    private final ClusterCalls cluster;
+    private final Surveyor surveyor;
+
+    public TargetCheck(Loop loop, ClusterCalls cluster, Surveyor surveyor) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.surveyor = surveyor;
+    }
+
+    /** Never fails. A dry run has the time to hear from every writer, even where the order would not wait. */
+    CompletableFuture<Check> run(ClusterState state, Command.Switch order, boolean force, boolean dryRun) {
+        String obstacle = surveyor.obstacles(state).get(order.to());
+        boolean rerun = order.shards().stream()
+                .map(state::shard)
+                .allMatch(shard ->
+                        shard.desired().equals(order.to()) && shard.target().equals(order.to()));
+        if (obstacle != null || (rerun && !dryRun)) {
+            return completedFuture(new Check(obstacle, List.of(), null, List.of()));
+        }
+        boolean lenient = force || isBackOut(state, order);
+        return Trials.run(loop, cluster, state, order.to(), lenient && !dryRun)
+                .thenCombine(
+                        surveyor.conditions(),
+                        (trials, conditions) -> judge(state, order, lenient, trials, conditions.orElse(Map.of())));
+    }
+
+    /** Whether each shard stays where it is, or returns to where its last order found it. */
+    private static boolean isBackOut(ClusterState state, Command.Switch order) {
+        return order.shards().stream()
+                .map(state::shard)
+                .allMatch(shard -> shard.target().equals(order.to())
+                        || state.plan(shard.order())
+                                .filter(plan -> order.to().equals(plan.origins().get(shard.number())))
+                                .isPresent());
+    }
+
+    private Check judge(
+            ClusterState state,
+            Command.Switch order,
+            boolean lenient,
+            List<Trial> trials,
+            Map<String, Condition> conditions) {
+        List<String> obstacles = new ArrayList<>();
+        List<String> warnings = new ArrayList<>();
+        Room room = new Room(state, conditions, order.to());
+        room.complaint(loop.wallMicros()).ifPresent((room.refusesWrites() ? obstacles : warnings)::add);
+        shortfall(state, order, room, conditions).ifPresent(warnings::add);
+
+        long[] appends = trials.stream()
+                .filter(trial -> trial.outcome().equals(Trials.PASSED))
+                .mapToLong(Trial::appendMicros)
+                .sorted()
+                .toArray();
+        for (Trial trial : trials) {
+            if (trial.outcome().equals(Trials.FAILED)) {
+                (lenient && appends.length > 0 ? warnings : obstacles)
+                        .add(trial.writer() + " cannot use backend '" + order.to() + "': " + trial.reason());
+            } else if (trial.outcome().equals(Trials.UNREACHABLE)) {
+                warnings.add(trial.writer() + " does not answer, so it has not tried the target");
+            }
+        }
+        long typicalMicros = appends.length == 0 ? 0 : appends[(appends.length - 1) / 2];
+        long guardMillis = requireNonNullElse(order.pacing(), Pacing.AT_ONCE).maxP99Millis();
+        String took = "a typical trial append took " + Sizes.ofWait(typicalMicros);
+        if (typicalMicros >= TOO_SLOW_MICROS) {
+            (lenient ? warnings : obstacles).add(took + ", so writes would be refused");
+        } else if (guardMillis > 0 && typicalMicros / 1000 > guardMillis) {
+            warnings.add(took + ", which is over the guard's limit");
+        }
+        return new Check(obstacles.isEmpty() ? null : obstacles.getFirst(), warnings, room.freeBytes(), trials);
+    }
+
+    /** Only a warning, since the present rate may be a peak, and space may be added in time. */
+    private static Optional<String> shortfall(
+            ClusterState state, Command.Switch order, Room room, Map<String, Condition> conditions) {
+        double bytesPerSecond = (double) state.backends().keySet().stream()
+                        .mapToLong(backend ->
+                                Traffic.of(state, conditions, backend).bytes())
+                        .sum()
+                * order.shards().size()
+                / state.shards().size();
+        long neededBytes = (long) (bytesPerSecond * (double) state.settings().retentionMillis() / 1000);
+        Long freeBytes = room.freeBytes();
+        return freeBytes == null || neededBytes <= freeBytes
+                ? Optional.empty()
+                : Optional.of("at the present rate these shards' retention takes " + Sizes.of(neededBytes) + ", and '"
+                        + order.to() + "' has room for " + Sizes.of(freeBytes));
+    }
+}

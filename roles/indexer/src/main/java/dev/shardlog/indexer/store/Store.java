@@ -1,0 +1,165 @@
+package dev.shardlog.indexer.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.search.Partition;
+import dev.shardlog.search.mapping.Analysis;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.MergeScheduler;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SnapshotDeletionPolicy;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.SearcherManager;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * One partition's Lucene index. One lane writes to it, and any may take a view. Each commit holds whole batches and
+ * records their positions, so it is a state that the log can be replayed from.
+ */
+public final class Store {
+    private static final String OWNER = "owner";
+    private static final String POSITIONS = "positions";
+    private static final int FORMAT = 1;
+
+    /** A commit whose files stay until {@link #unpin}. */
+    public record Pin(IndexCommit commit, long[] positions, List<IndexFiles.Identity> files) {}
+
+    private final Directory folder;
+    private final String owner;
+    private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+    private final IndexWriter writer;
+    private final SearcherManager views;
+    private long[] positions;
+
+    /** Opens the folder's only commit, or starts an index if the folder is empty. */
+    public Store(Directory folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
+            throws IOException {
+        this.folder = folder;
+        this.owner = ownerOf(clusterId, partition);
+        this.positions = DirectoryReader.indexExists(folder)
+                ? positionsOf(SegmentInfos.readLatestCommit(folder))
+                : new long[partition.shards().size()];
+        // Updates empty most segments within seconds, so copying them early, or into compound files, is wasted.
+        TieredMergePolicy policy = new TieredMergePolicy().setDeletesPctAllowed(45);
+        policy.setNoCFSRatio(0);
+        this.writer = new IndexWriter(
+                folder,
+                new IndexWriterConfig(Analyzers.of(Analysis.STANDARD))
+                        .setIndexDeletionPolicy(pins)
+                        .setMergePolicy(policy)
+                        .setMergeScheduler(merges)
+                        .setUseCompoundFile(false)
+                        .setMaxFullFlushMergeWaitMillis(0)
+                        .setCommitOnClose(false)
+                        .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
+        this.views = new SearcherManager(writer, null);
+    }
+
+    /** Throws unless the newest commit is this partition's and every byte of it verifies. Deletes all else. */
+    public static void verify(Directory folder, String clusterId, Partition partition) throws IOException {
+        SegmentInfos commit = SegmentInfos.readLatestCommit(folder);
+        if (!ownerOf(clusterId, partition).equals(commit.getUserData().get(OWNER))) {
+            throw new IOException("the files are of " + commit.getUserData().get(OWNER));
+        }
+        Set<String> names = new HashSet<>(commit.files(true));
+        for (String name : names) {
+            IndexFiles.verify(folder, name);
+        }
+        IndexFiles.keepOnly(folder, names);
+    }
+
+    private static String ownerOf(String clusterId, Partition partition) {
+        return "shardlog index " + FORMAT + ", cluster " + clusterId + ", shards " + partition.shards();
+    }
+
+    private static long[] positionsOf(SegmentInfos commit) {
+        return Arrays.stream(requireNonNull(commit.getUserData().get(POSITIONS)).split(","))
+                .mapToLong(Long::parseLong)
+                .toArray();
+    }
+
+    public Directory folder() {
+        return folder;
+    }
+
+    public long[] positions() {
+        return positions;
+    }
+
+    /** Indexes a batch, and makes it searchable. */
+    public void write(Batch batch) throws IOException {
+        for (Map.Entry<String, Batch.Change> entry : batch.changes().entrySet()) {
+            Batch.Change change = entry.getValue();
+            Term replaced = change.replaces() ? new Term(Schema.KEY, entry.getKey()) : null;
+            if (change.document() != null) {
+                writer.updateDocument(replaced, Schema.fieldsOf(change.shard(), change.mapping(), change.document()));
+            } else if (replaced != null) {
+                writer.deleteDocuments(replaced);
+            }
+        }
+        for (Batch.Purge purge : batch.purges()) {
+            writer.deleteDocuments(purge.query());
+        }
+        views.maybeRefreshBlocking();
+        positions = batch.positions();
+    }
+
+    /** Returns the positions committed. */
+    public long[] commit() throws IOException {
+        String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
+        writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text)).entrySet());
+        writer.commit();
+        return positions;
+    }
+
+    public Pin pin() throws IOException {
+        commit();
+        IndexCommit commit = pins.snapshot();
+        List<IndexFiles.Identity> files = new ArrayList<>();
+        for (String name : new TreeSet<>(commit.getFileNames())) {
+            files.add(IndexFiles.identify(folder, name));
+        }
+        return new Pin(commit, positions, files);
+    }
+
+    public void unpin(Pin pin) throws IOException {
+        pins.release(pin.commit());
+        writer.deleteUnusedFiles();
+    }
+
+    /** The newest view, which the caller must {@link #release}. */
+    public IndexSearcher acquire() throws IOException {
+        return views.acquire();
+    }
+
+    public static void release(IndexSearcher view) throws IOException {
+        view.getIndexReader().decRef();
+    }
+
+    /** Whether it is closed, or a failure has closed its writer. */
+    public boolean isDown() {
+        return !writer.isOpen() || writer.getTragicException() != null;
+    }
+
+    /** Drops what is not committed. The folder stays open. */
+    public void close() {
+        IOUtils.closeWhileHandlingException(views, writer);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.shardlog.cli.nodes;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.Table;
+import dev.shardlog.node.config.Authority;
+import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.config.Description;
+import dev.shardlog.node.config.NodeConfig;
+import dev.shardlog.node.config.PrivateFiles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "init", description = "Create a cluster for several machines: one folder for each node.")
+@SuppressWarnings("NullAway.Init")
+public // picocli sets what is required.
+final class InitCommand extends Action {
+    @Parameters(paramLabel = "FILE", description = "A YAML description of the hosts and their roles.")
+    private Path description;
+
+    @Option(names = "--out", required = true, paramLabel = "DIR", description = "Where to write the folders.")
+    private Path dir;
+
+    @Override
+    protected void run(PrintWriter out) throws IOException {
+        Blueprint blueprint = Description.read(description).blueprint();
+        blueprint.create(dir);
+        Path token = dir.resolve("token");
+        PrivateFiles.replace(token, blueprint.token() + "\n");
+        Files.write(
+                dir.resolve("hosts"),
+                blueprint.nodes().stream()
+                        .map(node -> String.join(" ", node.name(), node.host(), node.zone()))
+                        .toList());
+        out.printf("Move each folder of %s to its host, keep no copy of it, and start its node there:%n%n", dir);
+        Table table = new Table("HOST", "COMMAND", "API");
+        for (NodeConfig node : blueprint.nodes()) {
+            Path config = Path.of(node.name(), NodeConfig.FILE_NAME);
+            table.add(node.host(), "shardlog run " + node.role().label() + " --config " + config, node.apiUrl());
+        }
+        table.print(out);
+        out.printf("%nClients need the token in %s.%n", token);
+        if (blueprint.nodes().getFirst().tls() != null) {
+            out.printf(
+                    "They also need %s, as --ca. Keep %s safe and off the hosts: it signs new nodes' certificates.%n",
+                    dir.resolve(Authority.CERTIFICATE), dir.resolve(Authority.KEY));
+        }
+    }
+}

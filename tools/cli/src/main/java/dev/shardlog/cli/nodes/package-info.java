@@ -1,0 +1,4 @@
+/**
+ * Commands that write nodes' folders, and start and stop their processes.
+ */
+package dev.shardlog.cli.nodes;

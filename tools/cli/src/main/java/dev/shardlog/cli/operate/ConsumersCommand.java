@@ -1,0 +1,75 @@
+package dev.shardlog.cli.operate;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.cli.common.Table;
+import dev.shardlog.client.api.ConsumerList;
+import dev.shardlog.client.api.ConsumerList.ConsumerView;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Sizes;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "consumers", description = "Show who holds back cleanup, or drop a consumer.")
+public final class ConsumersCommand extends Action {
+    @Option(
+            names = "--drop",
+            paramLabel = "NAME",
+            description = "Let cleanup delete what it has not read. Needs --yes.")
+    private @Nullable String drop;
+
+    @Option(names = "--yes", description = "Really drop it.")
+    private boolean yes;
+
+    @Option(names = "--json", description = "Print the answer of GET /_log/consumers.")
+    private boolean json;
+
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Override
+    protected void run(PrintWriter out) throws IOException {
+        ConsumerList list = cluster.ask(HttpApi::consumers);
+        if (drop != null) {
+            ConsumerView consumer = list.consumers().stream()
+                    .filter(each -> each.name().equals(drop))
+                    .findAny()
+                    .orElseThrow(() -> Failure.invalid("no consumer '" + drop + "'"));
+            if (!yes && !consumer.indexer()) {
+                throw Failure.invalid(String.format(
+                        Locale.ROOT,
+                        "'%s' has not passed %,d writes, and could lose them for good; add --yes to drop it",
+                        drop,
+                        consumer.lag()));
+            }
+            cluster.ask(api -> api.removeConsumer(consumer.name()));
+            out.println(json ? "{\"acknowledged\":true}" : "Cleanup no longer waits for " + drop + ".");
+        } else if (json) {
+            printJson(list, out);
+        } else {
+            print(list.consumers(), out);
+        }
+    }
+
+    /** The worst comes first. */
+    static void print(List<ConsumerView> consumers, PrintWriter out) {
+        Table table = new Table("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "PAST RETENTION", "");
+        consumers.stream()
+                .sorted(Comparator.comparingLong(ConsumerView::heldBytes).reversed())
+                .forEach(consumer -> table.add(
+                        consumer.name(),
+                        String.format(Locale.ROOT, "%,d", consumer.lag()),
+                        Sizes.of(consumer.heldBytes()),
+                        Sizes.of(consumer.overdueBytes()),
+                        consumer.indexer() ? "as of its last snapshots" : ""));
+        table.print(out);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.shardlog.cli.operate;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "declare-lost",
+        description = {
+            "Declare that a node which is down, and its disk, will never answer again.",
+            "Recovery stops waiting for it. Writes that only it still holds are lost."
+        })
+public final class DeclareLostCommand extends Action {
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Parameters(paramLabel = "NODE", description = "Its name, as 'status' shows it.")
+    private String node = "";
+
+    @Override
+    protected void run(PrintWriter out) throws IOException {
+        cluster.ask(api -> api.declareLost(node));
+        out.println(node + " is declared lost.");
+    }
+}

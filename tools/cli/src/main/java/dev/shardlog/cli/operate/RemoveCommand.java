@@ -1,0 +1,45 @@
+package dev.shardlog.cli.operate;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.node.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "remove",
+        description =
+                "Move a node's work to the others, and take it out of the cluster. Safe to interrupt and to repeat.")
+public final class RemoveCommand extends Action {
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Parameters(paramLabel = "NODE", description = "Its name, as 'status' shows it.")
+    private String node = "";
+
+    @Override
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
+        try (HttpApi api = cluster.connect()) {
+            HttpApi.await(api.removeNode(node));
+            Watch.follow(
+                    out,
+                    api::status,
+                    status -> status.confirmed()
+                                    && status.nodes().stream()
+                                            .noneMatch(view -> view.name().equals(node))
+                            ? ""
+                            : node + " is leaving; "
+                                    + String.join("; ", status.health().reasons()));
+        }
+        if (cluster.isRemote()) {
+            out.println(node + " has left. Turn it off once the cluster is green.");
+        } else {
+            LocalCluster.open(cluster.dir, LocalCluster.Lifetime.UNTIL_DOWN).forget(node);
+            out.println(node + " has left, and is stopped.");
+        }
+    }
+}

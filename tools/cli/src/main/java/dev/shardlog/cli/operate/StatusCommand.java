@@ -1,0 +1,106 @@
+package dev.shardlog.cli.operate;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.cli.common.Table;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Sizes;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Condition;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the shards on each backend, the nodes and the consumers' lag.")
+public final class StatusCommand extends Action {
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Option(names = "--json", description = "Print the answer of GET /_cluster/status.")
+    private boolean json;
+
+    @Override
+    protected void run(PrintWriter out) throws IOException {
+        Status status = cluster.ask(HttpApi::status);
+        if (json) {
+            printJson(status, out);
+            return;
+        }
+        printShards(status, out);
+        out.println();
+        printBackends(status, out);
+        out.println();
+        Table nodes = new Table("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
+        status.nodes()
+                .forEach(node -> nodes.add(
+                        node.name(),
+                        node.zone(),
+                        node.liveness(),
+                        node.shards() == 0 ? "" : node.shards(),
+                        size(node.figures().get(Condition.STORED_BYTES)),
+                        node.http(),
+                        node.waitingFor()));
+        nodes.print(out);
+        if (!status.consumers().isEmpty()) {
+            out.println();
+            ConsumersCommand.print(status.consumers(), out);
+        }
+    }
+
+    private static void printShards(Status status, PrintWriter out) {
+        out.printf(
+                "Cluster %s is %s.%n",
+                status.cluster(), status.health().status().label());
+        status.health().reasons().forEach(reason -> out.println("  " + reason));
+        if (!status.confirmed()) {
+            out.println("The metadata store does not answer, so this is one node's last view of it.");
+        }
+        out.printf(
+                "%d shards: %s.%n",
+                status.shards(),
+                status.backends().entrySet().stream()
+                        .map(backend -> backend.getValue() + " on " + backend.getKey())
+                        .collect(joining(", ")));
+        status.switching()
+                .plans()
+                .forEach(plan -> out.println(
+                        "Order " + plan.order() + " to " + plan.to() + ": " + Progress.describe(plan) + "."));
+        printUnlessEmpty("Moving", status.moving(), out);
+        printUnlessEmpty("Fallen back", status.switching().fallenBack(), out);
+        printUnlessEmpty("Unwritable", status.unwritable(), out);
+        printUnlessEmpty("Unsearchable", status.unsearchable(), out);
+    }
+
+    private static void printBackends(Status status, PrintWriter out) {
+        Table backends = new Table("BACKEND", "SHARDS", "WRITES/S", "REFUSED/S", "P99", "ROOM", "FALLBACK");
+        status.switching()
+                .backends()
+                .forEach(backend -> backends.add(
+                        backend.name(),
+                        status.backends().getOrDefault(backend.name(), 0),
+                        String.format(Locale.ROOT, "%,d", backend.writes()),
+                        String.format(Locale.ROOT, "%,d", backend.refused()),
+                        backend.p99Micros() == 0 ? "" : Sizes.ofWait(backend.p99Micros()),
+                        size(backend.freeBytes()),
+                        backend.excluded() ? "excluded" : "allowed"));
+        backends.print(out);
+    }
+
+    private static void printUnlessEmpty(String label, List<Integer> shards, PrintWriter out) {
+        if (!shards.isEmpty()) {
+            out.println(label + ": " + ShardSet.format(shards));
+        }
+    }
+
+    private static String size(@Nullable Long bytes) {
+        return bytes == null ? "" : Sizes.of(bytes);
+    }
+}

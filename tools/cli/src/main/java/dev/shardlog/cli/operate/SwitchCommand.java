@@ -1,0 +1,167 @@
+package dev.shardlog.cli.operate;
+
+import static dev.shardlog.cli.operate.Patience.patiently;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.cli.common.Table;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.PlanList;
+import dev.shardlog.client.api.PlanList.PlanView;
+import dev.shardlog.client.api.Sizes;
+import dev.shardlog.client.api.SwitchOrder;
+import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The cluster carries out a stored order by itself, so this only orders and then watches. */
+@Command(name = "switch", description = "Move shards' logs to a backend. Safe to interrupt and to repeat.")
+public final class SwitchCommand extends Action {
+    @Option(names = "--to", required = true, paramLabel = "BACKEND", description = "Such as brokers or objects.")
+    private String to = "";
+
+    @Option(names = "--shards", paramLabel = "LIST", description = "Such as 0-7,12 (default: all).")
+    private @Nullable String shards;
+
+    @Mixin
+    private PaceOptions pacing = new PaceOptions();
+
+    @Option(names = "--dry-run", description = "Check the target and print the plan, but order nothing.")
+    private boolean dryRun;
+
+    @Option(names = "--force", description = "Go ahead even if only some writers can use the target, or it is slow.")
+    private boolean force;
+
+    @Option(names = "--json", description = "Print one JSON object per line.")
+    private boolean json;
+
+    @Mixin
+    private ClusterAccess cluster = new ClusterAccess();
+
+    @Override
+    protected void run(PrintWriter out) throws IOException, InterruptedException {
+        SwitchOrder.Pace pace = pacing.pace();
+        try (HttpApi api = cluster.connect()) {
+            int count = patiently(api::routes, "nothing was ordered").owners().length;
+            List<Integer> chosen = ShardSet.parse(shards == null ? "0-" + (count - 1) : shards, count);
+            PlanList before = patiently(api::plans, "nothing was ordered");
+            if (dryRun) {
+                preview(
+                        patiently(
+                                () -> api.preview(new SwitchOrder(to, shards, null, pace, force)),
+                                "nothing was ordered"),
+                        out);
+                return;
+            }
+            Progress progress = new Progress(api, out, json);
+            Optional<PlanView> same = before.plans().stream()
+                    .filter(plan -> pace != null && isSame(plan, pace, chosen, count))
+                    .findAny();
+            if (same.isPresent()) {
+                progress.begin(
+                        same.get().order(),
+                        chosen.size(),
+                        same.get().arrived(),
+                        "found",
+                        "Order " + same.get().order() + " is this switch, and is under way.");
+            } else {
+                // Every resend names the same version, so that none can undo an order that came in between.
+                SwitchOrder order = new SwitchOrder(to, shards, before.orderVersion(), pace, force);
+                SwitchOrder.Accepted accepted =
+                        patiently(() -> api.orderSwitch(order), "the order may have been stored");
+                progress.begin(
+                        accepted.orderVersion(),
+                        chosen.size(),
+                        0,
+                        "stored",
+                        "Order " + accepted.orderVersion() + " is stored: " + chosen.size() + " shards to " + to + ".");
+                accepted.warnings().forEach(warning -> progress.say("warning", "Warning: " + warning + "."));
+            }
+            if (pace == null) {
+                progress.followShards(to, chosen);
+            } else {
+                progress.followWaves(to, chosen);
+            }
+        }
+    }
+
+    /** Ordering such a plan anew would release a second canary, and would end a pause. */
+    private boolean isSame(PlanView plan, SwitchOrder.Pace pace, List<Integer> chosen, int count) {
+        Long soakMillis = pace.soakMillis() == null ? plan.pace().soakMillis() : pace.soakMillis();
+        return plan.isActive()
+                && plan.to().equals(to)
+                && plan.shards() == chosen.size()
+                && ShardSet.parse(String.join(",", plan.from().values()), count).equals(chosen)
+                && plan.pace()
+                        .equals(new SwitchOrder.Pace(
+                                pace.canary(),
+                                pace.wave(),
+                                pace.hold(),
+                                soakMillis,
+                                pace.maxP99Millis(),
+                                pace.maxRefusedPercent()));
+    }
+
+    private void preview(SwitchOrder.Preview preview, PrintWriter out) {
+        if (json) {
+            out.println(ApiJson.MAPPER.writeValueAsString(preview));
+        } else {
+            printPlan(preview.plan(), out);
+            out.println();
+            printCheck(preview.preflight(), out);
+        }
+        if (preview.preflight().obstacle() != null) {
+            throw Failure.conflict(
+                    "the order would be refused: " + preview.preflight().obstacle());
+        }
+    }
+
+    private static void printPlan(PlanView plan, PrintWriter out) {
+        SwitchOrder.Pace pace = plan.pace();
+        out.println(
+                "Plan: " + plan.shards() + " shards to " + plan.to() + ", of which " + plan.arrived() + " are there.");
+        for (int wave = 0; wave < plan.waves().size(); wave++) {
+            out.println("  wave " + (wave + 1) + ": " + plan.waves().get(wave)
+                    + (wave == 0 && pace.hold() && plan.waves().size() > 1 ? ", then hold" : ""));
+        }
+        if (requireNonNullElse(pace.soakMillis(), 0L) > 0) {
+            out.printf(Locale.ROOT, "  each wave soaks for %,d ms%n", pace.soakMillis());
+        }
+        if (pace.maxP99Millis() > 0) {
+            out.printf(Locale.ROOT, "  rolls back if the p99 wait stays over %,d ms%n", pace.maxP99Millis());
+        }
+        if (pace.maxRefusedPercent() != null) {
+            out.println("  rolls back if over " + pace.maxRefusedPercent() + "% of a second's writes are refused");
+        }
+        plan.from().forEach((origin, list) -> out.println("  a rollback returns " + list + " to " + origin));
+    }
+
+    private void printCheck(SwitchOrder.Check check, PrintWriter out) {
+        Table trials = new Table("WRITER", "TRIAL", "APPEND", "");
+        check.writers()
+                .forEach(trial -> trials.add(
+                        trial.writer(),
+                        trial.outcome(),
+                        trial.appendMicros() == 0 ? "" : Sizes.ofWait(trial.appendMicros()),
+                        trial.reason()));
+        if (!check.writers().isEmpty()) {
+            trials.print(out);
+            out.println();
+        }
+        if (check.freeBytes() != null) {
+            out.println(to + " has room for about " + Sizes.of(check.freeBytes()) + ".");
+        }
+        check.warnings().forEach(warning -> out.println("Warning: " + warning + "."));
+        out.println("Nothing was ordered.");
+    }
+}

@@ -1,0 +1,92 @@
+package dev.shardlog.cli.operate;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.ClusterAccess;
+import dev.shardlog.cli.common.Table;
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.node.config.PrivateFiles;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal.Right;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "token",
+        description = "Create, list and revoke named tokens.",
+        subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
+public final class TokenCommand {
+    @Command(name = "create", description = "Create a token, and write it to a file that only you can read.")
+    static final class Create extends Action {
+        @Mixin
+        private ClusterAccess cluster = new ClusterAccess();
+
+        @Parameters(paramLabel = "NAME", description = "Who or what will hold it.")
+        private String name = "";
+
+        @Option(
+                names = "--rights",
+                required = true,
+                split = ",",
+                paramLabel = "RIGHT",
+                description = "Any of read, write and operate.")
+        private List<String> rights = List.of();
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "A new file for the token.")
+        private Path file = Path.of("");
+
+        @Override
+        protected void run(PrintWriter out) throws IOException {
+            List<Right> granted = rights.stream().map(Right::labelled).toList();
+            // The cluster tells a token only once, so there must be a place for it first.
+            if (Files.exists(file) || !Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+                throw Failure.invalid(file + " must be a new file in a folder that you can write to");
+            }
+            PrivateFiles.replace(
+                    file, cluster.ask(api -> api.createToken(name, granted)).token() + "\n");
+            out.println("The token '" + name + "' is in " + file + ".");
+        }
+    }
+
+    @Command(name = "list", description = "List the named tokens and their rights.")
+    static final class ListAll extends Action {
+        @Mixin
+        private ClusterAccess cluster = new ClusterAccess();
+
+        @Override
+        protected void run(PrintWriter out) throws IOException {
+            Table table = new Table("NAME", "RIGHTS", "CREATED BY");
+            cluster.ask(HttpApi::tokens)
+                    .tokens()
+                    .forEach(token -> table.add(
+                            token.name(),
+                            token.rights().stream().map(Right::label).collect(joining(",")),
+                            token.createdBy()));
+
+            table.print(out);
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token, which also ends its writers' connections.")
+    static final class Revoke extends Action {
+        @Mixin
+        private ClusterAccess cluster = new ClusterAccess();
+
+        @Parameters(paramLabel = "NAME", description = "Its name, as 'token list' shows it.")
+        private String name = "";
+
+        @Override
+        protected void run(PrintWriter out) throws IOException {
+            cluster.ask(api -> api.revokeToken(name));
+            out.println("The token '" + name + "' is revoked.");
+        }
+    }
+}
