@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import dev.shardlog.search.Messages;
@@ -154,7 +155,10 @@ final class Replica {
         failedWrites += progress.failed();
         // At each doubling of the count, so that a bad feed cannot flood the log.
         if (Long.highestOneBit(failedWrites) > Long.highestOneBit(before)) {
-            LOG.warn("{} writes could not be applied; the latest is at {}", failedWrites, progress.lastFailure());
+            LOG.warn(
+                    "{} writes could not be applied; the latest is at {}",
+                    failedWrites,
+                    Printable.line(progress.lastFailure()));
         }
     }
 

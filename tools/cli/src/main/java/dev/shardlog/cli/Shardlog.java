@@ -1,6 +1,5 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.cli.common.Action;
 import dev.shardlog.cli.load.LoadCommand;
 import dev.shardlog.cli.nodes.AddCommand;
 import dev.shardlog.cli.nodes.CertsCommand;
@@ -21,6 +20,7 @@ import dev.shardlog.cli.operate.TokenCommand;
 import dev.shardlog.cli.operate.WaitCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Printable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -117,7 +117,7 @@ public final class Shardlog {
             case IOException other -> String.valueOf(other.getMessage());
             default -> throw error;
         };
-        ("shardlog: " + why).lines().map(Action::visible).forEach(command.getErr()::println);
+        ("shardlog: " + why).lines().map(Printable::line).forEach(command.getErr()::println);
         return CommandLine.ExitCode.SOFTWARE;
     }
 }

@@ -1,0 +1,20 @@
+package dev.shardlog.runtime;
+
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** Messages quote users' data, in which a control character could steer a terminal or forge a line of a log. */
+public final class Printable {
+    private static final Pattern UNPRINTABLE =
+            Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069&&[^\\t]]");
+
+    private Printable() {}
+
+    /** The text as one line, with such characters escaped as in JSON. */
+    public static String line(String text) {
+        return UNPRINTABLE
+                .matcher(text)
+                .replaceAll(found ->
+                        "\\\\u" + HexFormat.of().toHexDigits(found.group().charAt(0)));
+    }
+}
