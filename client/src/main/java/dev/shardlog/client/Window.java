@@ -9,8 +9,8 @@ import java.util.SequencedSet;
  * refused, and sent again and again, so lanes take turns at a window that the connection and the writer can hold.
  */
 final class Window {
-    /** Less than a connection queues, and half of what a writer gives to whoever asks first. */
-    static final int BYTES = 24 << 20;
+    /** Less than a connection queues, and less than a writer gives to whoever asks first. */
+    static final int BYTES = 30 << 20;
 
     final Address writer;
     private final SequencedSet<Lane> waiting = new LinkedHashSet<>();
