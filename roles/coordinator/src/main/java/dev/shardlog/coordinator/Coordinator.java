@@ -4,9 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
@@ -59,7 +57,7 @@ public final class Coordinator {
         startSwitching();
         startTrimming();
         startWeighing(tails);
-        startPlacing(presence, new Drainer(loop, metadata, backends));
+        startPlacing(presence, new Drainer(loop, presence.name(), metadata, backends));
     }
 
     private void startSwitching() {
@@ -93,9 +91,7 @@ public final class Coordinator {
         Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         loop.every(TICK, () -> {
             balancing.run();
-            if (isFirst(presence.name())) {
-                drainer.run();
-            }
+            drainer.run();
             endingDrains.run();
             if (hasNodesToMove()) {
                 loop.detach(metadata.conditions().thenAccept(latest -> {
@@ -131,13 +127,5 @@ public final class Coordinator {
     private boolean hasNodesToMove() {
         ClusterState state = metadata.state();
         return state.members().keySet().stream().anyMatch(state::isLeaving) || new ReplicaMover(state).hasWork();
-    }
-
-    /** Two coordinators that drain at once are safe, but would keep cancelling each other's copies. */
-    private boolean isFirst(String name) {
-        return metadata.state().members(Role.COORDINATOR).stream()
-                .filter(Member::up)
-                .limit(1)
-                .anyMatch(first -> first.name().equals(name));
     }
 }

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
 import dev.shardlog.log.Segment;
@@ -28,13 +30,15 @@ final class Drainer {
     private static final int AT_ONCE = 8;
 
     private final Loop loop;
+    private final String name;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
     private final Set<Integer> copying = new HashSet<>();
     private String trouble = "";
 
-    Drainer(Loop loop, Metadata metadata, Function<String, Backend> backends) {
+    Drainer(Loop loop, String name, Metadata metadata, Function<String, Backend> backends) {
         this.loop = loop;
+        this.name = name;
         this.metadata = metadata;
         this.backends = backends;
     }
@@ -48,6 +52,9 @@ final class Drainer {
     }
 
     void run() {
+        if (!isFirst()) {
+            return;
+        }
         ClusterState state = metadata.state();
         for (BackendSpec spec : state.backends().values()) {
             BackendSpec.Drain drain = spec.drain();
@@ -65,6 +72,14 @@ final class Drainer {
     /** Why the last attempt failed, while there is something to drain; otherwise empty. */
     String trouble() {
         return metadata.state().backends().values().stream().anyMatch(spec -> spec.drain() != null) ? trouble : "";
+    }
+
+    /** Two coordinators that drain at once are safe, but would keep cancelling each other's copies. */
+    private boolean isFirst() {
+        return metadata.state().members(Role.COORDINATOR).stream()
+                .filter(Member::up)
+                .limit(1)
+                .anyMatch(first -> first.name().equals(name));
     }
 
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,36 @@ class ChangesTest {
                 .forEach(name -> dismiss(scene, name));
         assertThat(scene.shard(0).chain().head()).isZero();
         assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aCoordinatorThatStoodInForADrainStopsWhenTheFirstIsBack() {
+        Scene scene = new Scene(4, new SimCluster.Shape(4, 3, 2, 2, 3, 2), BROKERS);
+        scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
+        scene.runMillis(15_000);
+        scene.switchTo(OBJECTS);
+        scene.world.await(scene.clients.commit(new Command.StartDrain(BROKERS, OBJECTS, 20_000)));
+        Wires.Rule adopting = scene.world.wires().hold(commitOf("coordinator-2", Command.AdoptCopy.class));
+        Wires.Rule away = scene.world.wires().isolate("coordinator-1");
+        scene.until("the second coordinator has made a copy", () -> adopting.hits() > 0);
+        away.lift();
+        Metadata second = scene.cluster.process("coordinator-2").metadata();
+        scene.until(
+                "it knows that the first is back",
+                () -> second.state().members().get("coordinator-1").up());
+        assertThat(scene.cluster.state().isInUse(BROKERS)).isTrue();
+
+        Wires.Rule beginning = scene.world.wires().hold(commitOf("coordinator-2", Command.BeginCopy.class));
+        adopting.lift();
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
+        assertThat(beginning.hits()).isZero();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    private static Predicate<Wires.Message> commitOf(String node, Class<? extends Command> kind) {
+        return message -> message.from().equals(node)
+                && message.request() instanceof MetadataProtocol.CommitCommand commit
+                && kind.isInstance(commit.command());
     }
 
     /** Those that are dropped keep running on the old list, which is the worst that an operator can leave them doing. */
