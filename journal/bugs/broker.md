@@ -6,3 +6,5 @@
   takeover could take over a minute. It now fills 16 side by side. Found when an unrelated change shifted a seed of
   `aTailFoundAmidAppendsAndLostMessagesCoversAllThatIsEverConfirmed`; 4 of its first 150 seeds failed before, and none does now.
 - Above capacity, giving up on one lagging broker made a writer give up on all three. A profile of an overloaded run found it; `BrokerPlacementTest.abandoningWhatNoBrokerHasConfirmedShunsNone`.
+- A full broker could not free part of a merged file, which is larger than the fixed reserve. Found by rereading the merge;
+  `aFullDiskStillHasRoomToFreePartOfAMergedFile`.

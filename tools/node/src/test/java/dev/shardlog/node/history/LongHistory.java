@@ -40,7 +40,10 @@ import java.util.stream.IntStream;
  */
 final class LongHistory {
     private static final int SHARDS = 256;
-    private static final int SWITCHES = 120;
+
+    /** Each adds a segment to every chain, so with many more the empty cluster would have a history too. */
+    private static final int SWITCHES = 40;
+
     private static final int FETCHES = 20;
     private static final Map<String, List<Double>> SAMPLES = new TreeMap<>();
 
