@@ -75,7 +75,10 @@ public final class Wire {
             Object value = attachedBytes == 0
                     ? CBOR.readValue(bytes, offset, length, CBOR.constructType(type))
                     : CBOR.readerFor(CBOR.constructType(type))
-                            .withAttribute(Attachments.KEY, ByteBuffer.wrap(bytes, offset + length, attachedBytes))
+                            .withAttribute(
+                                    Attachments.KEY,
+                                    ByteBuffer.wrap(bytes, offset + length, attachedBytes)
+                                            .slice())
                             .readValue(bytes, offset, length);
             if (value == null) {
                 throw Failure.invalid("an empty " + type.getTypeName());
