@@ -135,7 +135,9 @@ public final class Site implements AutoCloseable {
     private static LocalCluster createOnFreePorts(Path folder, ClusterOptions options) throws IOException {
         for (int tried = 0; ; tried++) {
             try {
-                return create(folder, options, FIRST_PORT + tried * PORT_STEP);
+                // Ports are bound a moment after they are found free, so runs that start together begin apart.
+                int range = (int) ((ProcessHandle.current().pid() + tried) % PORT_TRIES);
+                return create(folder, options, FIRST_PORT + range * PORT_STEP);
             } catch (Failure failure) {
                 if (failure.kind() != Failure.Kind.CONFLICT || tried == PORT_TRIES) {
                     throw failure;
