@@ -16,14 +16,14 @@ A broker that has refilled does not record so in the metadata. The record would 
 checks itself against the chains instead, and says what it lacks in its heartbeat.
 
 These were decided on paper. 4,000 seeds of `BrokerChaosTest` passed at `c37364e`. Removing each guard in turn showed what
-notices, with 10 seeds:
+notices, with 10 seeds. `trap-N` is a tag of [scripted tests](../docs/internals/testing.md#from-promise-to-test).
 
 | Guard removed | Caught by |
 |---|---|
-| The seal check | Conformance, traps 1 and 6, seeds |
-| The incarnation check | Conformance, trap 6 |
-| The journal's sync | Trap 5, the failed-sync and torn-tail tests, seeds |
-| A seal's wait for accepted appends | Trap 2, seeds |
-| Doubting a restarted broker | Trap 7, the lost-broker test |
-| Tail repair | Traps 5, 7 and 11 |
+| The seal check | Conformance, `trap-1`, `trap-6`, seeds |
+| The incarnation check | Conformance, `trap-6` |
+| The journal's sync | `trap-5`, the failed-sync and torn-tail tests, seeds |
+| A seal's wait for accepted appends | `trap-2`, seeds |
+| Doubting a restarted broker | `trap-7`, the lost-broker test |
+| Tail repair | `trap-5`, `trap-7`, `trap-11` |
 | The sync before scanning an unclosed file | Nothing, at first. It matters only on a full disk, and now has a test |

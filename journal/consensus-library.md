@@ -24,6 +24,16 @@ Both had three members in one JVM on one 32-core machine, but not side by side, 
 (load averages of 20 to 75). The figures show that both are fast enough; they give no ratio. Failover is slower here by
 choice: followers wait 600 ms, so that a busy machine does not hold elections.
 
+MicroRaft's runs had one client on loopback sockets, and one disk with an fdatasync of about 0.2 ms. Each made one call at a time: 5,000
+commits and syncs after as many to warm up, and 10 failovers of each kind.
+
+```sh
+mvn -q -pl roles/metadata -am test-compile org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath -Dmdep.outputFile=target/classpath
+cd roles/metadata/target
+java -Dorg.slf4j.simpleLogger.log.io.microraft=error -cp "classes:test-classes:$(cat classpath)" \
+    dev.shardlog.metadata.Timings "$(mktemp -d)"
+```
+
 SOFAJRaft was not tried. Writing Raft ourselves would have left us with the least-tested code in the most critical place.
 
 ## Why MicroRaft

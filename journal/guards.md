@@ -7,7 +7,7 @@ Ten removals failed some seed. Five failed none: the broker's seal check and its
 metadata gate, and the rule that a trim keeps the newest checkpoint. Scripted tests in the modules caught the first four. **Nothing
 caught the last**, so `ChainTest` now does.
 
-Missing the seal check was the surprise, since that is the brief's first failure. Brokers also refuse a segment once the metadata shows
+Missing the seal check was the surprise, since a stale writer's acknowledgement is the first failure that the requirements name. Brokers also refuse a segment once the metadata shows
 its end, and clients learn a new owner within 50 ms, so a stale writer had only milliseconds in which the seal alone stood in its way.
 The nemesis got a compound fault that deposes a writer while it, the backends and one client hear nothing. At `b37574c`, with 1,000
 seeds, the seal check's removal then failed 138, the fence check's 2, and the checkpoint rule's 3.

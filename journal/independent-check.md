@@ -1,11 +1,11 @@
 # The independent check
 
 The bench and the simulator were written together with the system, so they share its blind spots. This check was written
-from the brief, the public interface, the invariants and the manual, shares no code with either, and is kept outside the
+from the requirements and the manual, shares no code with either, and is kept outside the
 repository so that it stays apart. A recorder drives real processes through the commands, the HTTP API and the Java client,
 and saves every exchange. A judge reads only that record.
 
-Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and three smaller findings.
+Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings.
 
 ## The promises
 

@@ -13,7 +13,8 @@ the index that was deleted or to the one that took its name. The options were we
 
 **What followed from it.**
 
-- Old mappings need not be kept. Replicas may disagree about writes to a deleted generation, because each then purges it.
+- Old mappings need not be kept for long. Replicas may disagree about writes to a deleted generation, because each then purges it.
+  Removing them at once [was a bug](bugs/independent.md), so they stay for the 5 minutes of an idempotency key.
 - The limit of 1,000 indexes was safe only while none could be deleted. With deletion, one replica could refuse a write
   for want of room and a slower one accept it. So applying is bounded by names ever used, which never fall, and the 1,000 holds only for `PUT /INDEX`.
 - A producer's write to an alias has the same problem: it fails now, but would create an index once the alias is gone.

@@ -62,7 +62,10 @@ With the chosen policy, from `LatencyTest -Dtrials=40`:
 | 9 | 221 | $2,900 | 131 | 229 | 262, 308 |
 | **9** | **441** | $5,700 | 102 | 191 | 224, 264 |
 
-Half the bill costs about 35 ms, and misses the p50 target of 125 ms.
+Half the bill costs about 35 ms, and misses the p50 target of 125 ms. The simulation leaves out CPU time.
+
+Reading was simulated too, with GETs of 25 ms (p50) and 120 ms (p99) and a cold cache. One shard reads 10 s of its writes in 0.45 s, and 64
+shards read theirs together in 0.57 s, with 5.3 GETs for each object.
 
 ## What it costs, and what is not known
 

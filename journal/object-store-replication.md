@@ -13,7 +13,7 @@ metadata down, and stay small.
 
 **Wrong guesses.** I first let one node's lack of a key prove a delete. A single lost file would then have deleted the two good copies, so it takes two
 witnesses. I then thought that rule complete, and 60 seeds agreed. Further seeds, at about one in a thousand, found two ways for a deleted object to return
-(`bugs/object-store.md`). After the fixes, 30,000 seeds passed on c52113b, and again on 339f95f.
+([the bugs](bugs/object-store.md)). After the fixes, 30,000 seeds passed on c52113b, and again on 339f95f.
 
 **Can the tests fail?** Each guard was removed in turn.
 

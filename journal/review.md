@@ -1,6 +1,6 @@
 # A newcomer's review of the design
 
-The modules were written side by side, so the question was what had been written twice, what nothing uses, and where the
+The question was what had been written twice, what nothing uses, and where the
 folders had stopped showing the design. The review was made by a model that had written none of the code. It rests on
 scans of the whole tree and on reading what they pointed to, not on reading every file.
 

@@ -2,9 +2,9 @@
 
 ## The problem
 
-The brief's second failure is a seal that takes 3 s at 400,000 writes a second, which queues over a million writes. Every
+One failure that the requirements name is a seal that takes 3 s at 400,000 writes a second, which queues over a million writes. Every
 design that we knew of stops a shard between two moments, and differs only in how long that is. The designs below are as the
-project's design notes summarise them; we did not reread the papers.
+starting design summarised them; we did not reread the papers.
 
 | Design | Writes wait for | Needs the old backend |
 |---|---|---|
@@ -14,8 +14,8 @@ project's design notes summarise them; we did not reread the papers.
 | Inkless: seal, commit the end with the producer state | Refused meanwhile | Yes |
 | The plain cut: the live writer picks the end, and acknowledges after the link | The longer of one commit and one new append | No |
 
-The plain cut was the starting design. Working through invariant 8 (a healthy shard takes writes while the metadata store is
-down) showed a hole in it. Segments roll every few seconds under a short retention, and a roll is a cut. With 256 shards some
+The plain cut was the starting design. Working through the promise that a healthy shard takes writes while the metadata store is
+down showed a hole in it. Segments roll every few seconds under a short retention, and a roll is a cut. With 256 shards some
 cut is often in flight, and a writer whose link has an unknown outcome can neither go on in the old segment nor acknowledge
 from the new one. So a metadata election would stall whichever shards were rolling.
 

@@ -50,6 +50,8 @@ Measured at 321e1f3, with 256 shards, 4 writers, 20,000 writes/s and S3's latenc
 | Every writer (3 runs) | 0.12–0.17 s | 0.30–0.32 s |
 | Every writer, one of them paused (3 runs) | 0.26 s | 0.78–0.87 s |
 
+A back-out to `brokers` with one writer paused was stored after 0.01 s, and settled after 0.71–0.83 s (3 runs).
+
 The wait for the paused writer lies within the 0.7 s that it takes to be judged down, so it adds nothing to the switch: a takeover
 with no order at all settled after 0.86 and 0.88 s.
 

@@ -16,7 +16,7 @@ These were weighed on paper before the first commit. Only the last was built.
 | Netty's IO threads, plus a thread for each group of shards | Uses many cores in one process | Two hand-offs a write, and batches for a broker would form for each group, not each node |
 | One loop for a node's protocol work and its sockets | No locks or hand-offs; whatever arrived in one turn is one batch; the simulator only replaces `Loop`, `Network` and `Disk` | One process uses one core for the log |
 
-We chose the last, and scale by processes: the brief's cluster has 40 writers for 400,000 writes a second, 10,000 each. Work
+We chose the last, and scale by processes: the cluster in the requirements has 40 writers for 400,000 writes a second, 10,000 each. Work
 that is not the log's goes elsewhere: disks, S3 and Lucene on workers, and HTTP on a second loop with its own connections.
 
 Asynchronous steps are `CompletableFuture`s that complete only on the loop. Their danger is that they swallow exceptions, so
@@ -27,7 +27,7 @@ future.
 
 Control messages are records in CBOR, through Jackson, because some eighty hand-written codecs would be eighty places for
 bugs. Jackson never sees a write: entries and blocks have byte layouts of their own and travel as one array for each pair of
-nodes, so its cost is per message.
+nodes, so we expected its cost to be per message. [It was not](large-messages.md).
 
 Answers to an append leave in parts. With one answer for each request, a write on a broker shard would wait for a neighbour on
 the object log, and during a canary every shard would feel the slow backend.

@@ -1,4 +1,4 @@
-# Indexers
+# Bugs in the indexers
 
 | Bug | Found by |
 |---|---|

@@ -1,4 +1,4 @@
-# Object store
+# Bugs in the object store and its client
 
 - A node dropped an object that its old disk had brought back, and reported itself whole before the file was unlinked. A crash and a second lost disk then revived the object. Found by `ChaosTest` over thousands of seeds; `aNodeIsNotWholeUntilWhatItsOldDiskBroughtBackIsGoneForGood`.
 - A node that held a stale tombstone for a key did not count as a witness of its later delete, so another node's old disk revived the object. Found by reading the same failed histories; `aNodeThatHoldsAnOlderTombstoneStillWitnessesADelete`.

@@ -1,4 +1,4 @@
-# Search
+# Bugs in search
 
 | Bug | Found by |
 |---|---|
