@@ -1,0 +1,68 @@
+# Journal
+
+Each entry holds one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures are
+those of the commit that it names. [The manual](../README.md#manual) describes the product as it is.
+
+## The log and its switch
+
+| Entry | Decision |
+|---|---|
+| [Ending a segment](sealing.md) | A writer appends to both segments until the link commits, so no write waits for a seal |
+| [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
+| [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
+| [Draining](drain.md) | A copy gets a segment id of its own, and metadata members change by restarting together |
+
+## Brokers
+
+| Entry | Decision |
+|---|---|
+| [Holes and seals](broker-holes.md) | A broker holds any set of blocks, and keeps seals only in memory |
+| [Layout on disk](broker-layout.md) | One shared journal, regrouped by segment late |
+| [Thirty terabytes](thirty-terabytes.md) | Packed chains and merged files keep a long history cheap |
+
+## Object storage
+
+| Entry | Decision |
+|---|---|
+| [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
+| [Second copies](object-hedging.md) | Every object is put twice at once, and overdue blocks ride again |
+| [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
+
+## Nodes and their messages
+
+| Entry | Decision |
+|---|---|
+| [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
+| [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
+| [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
+| [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
+| [Cliffs at the interfaces](interfaces.md) | The limit on producers is what a shard always keeps; other suspects were left alone |
+
+## Documents and search
+
+| Entry | Decision |
+|---|---|
+| [Layout in Lucene](index-layout.md) | One index for many shards, with each changed document indexed once per refresh |
+| [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
+| [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
+| [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
+
+## Checking the work
+
+| Entry | Subject |
+|---|---|
+| [Can the checks fail?](guards.md) | Fifteen guards were removed in turn, to see what notices |
+| [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
+| [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
+| [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
+
+## Bugs
+
+Each list says what a bug was and what found it.
+
+| By | Lists |
+|---|---|
+| Storage | [Brokers](bugs/broker.md), [Object log](bugs/object-log.md), [Object store](bugs/object-store.md), [Metadata](bugs/metadata.md) |
+| Documents and search | [Indexers](bugs/indexer.md), [Search](bugs/search.md), [Document API](bugs/documents.md) |
+| Interfaces and tools | [Gateway and `load`](bugs/gateway.md), [Public interfaces](bugs/interfaces.md), [Host, node and command](bugs/host.md), [Switch plans](bugs/operating.md), [Scenario runner](bugs/bench.md) |
+| How they were found | [The independent check](bugs/independent.md), [Runs on real processes](bugs/real-processes.md) |
