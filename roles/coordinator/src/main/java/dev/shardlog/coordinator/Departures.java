@@ -31,9 +31,9 @@ final class Departures {
                 return true;
             }
         }
-        // A running broker may hold the only other copy of something until its peers say that they are whole.
+        // A broker may hold the only other copy of something until its peers say that they are whole. One that is down
+        // may only have paused, and giving up on it is for an operator to declare.
         return member.role() == Role.BROKER
-                && member.up()
                 && state.isInUse(member.backend())
                 && state.members(Role.BROKER).stream()
                         .filter(peer -> peer.backend().equals(member.backend()) && !state.isLeaving(peer.name()))

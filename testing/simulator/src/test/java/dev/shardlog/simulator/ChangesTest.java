@@ -140,6 +140,33 @@ class ChangesTest {
     }
 
     @Test
+    void aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt() {
+        Scene scene = loaded(BROKERS);
+        IntStream.range(0, 2).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
+        scene.cluster.awaitGreen();
+        scene.cluster.node("broker-2").kill();
+        scene.until(
+                "the peer is down",
+                () -> !scene.cluster.state().members().get("broker-2").up());
+        scene.world.await(scene.clients.commit(new Command.Dismiss("broker-1")));
+        scene.until(
+                "no open segment is on it",
+                () -> IntStream.range(0, scene.cluster.state().shards().size())
+                        .noneMatch(shard -> scene.open(shard).placement().names("broker-1")));
+
+        scene.cluster.node("broker-1").pause();
+        scene.until(
+                "it is down",
+                () -> !scene.cluster.state().members().get("broker-1").up());
+        scene.runMillis(3000);
+        assertThat(scene.cluster.state().hasLeft("broker-1")).isFalse();
+
+        scene.cluster.reboot("broker-2");
+        dismiss(scene, "broker-1");
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
     void everyBrokerAndWriterIsReplacedUnderLoad() {
         Scene scene = loaded(BROKERS);
         assertThatThrownBy(() -> dismiss(scene, "broker-1")).hasMessageContaining("needs 3 other running servers");
