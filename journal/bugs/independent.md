@@ -13,3 +13,4 @@
 | Two coordinators went on cancelling each other's copies for the rest of a drain, once the second had stood in for a moment. Each finished copy started the next without asking whose turn it was. 5 MB took over 90 s | The judge, after a coordinator was paused for 1.3 s | `ChangesTest.aCoordinatorThatStoodInForADrainStopsWhenTheFirstIsBack` |
 | A message's large arrays were found by their order. During an upgrade, an older node that skipped a new array would have taken its bytes for the next one | Review | `AttachedArraysTest` |
 | A broker that was being removed was given up for good as soon as it paused or restarted, without waiting for its peers to be whole. With one lost disk besides, that could lose acknowledged writes | Review | `ChangesTest.aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt` |
+| A broker that had been declared lost, and not removed, held up the removal of any other broker for ever | Review | `ChangesTest.aPeerThatWasDeclaredLostHoldsUpNoRemoval` |

@@ -37,6 +37,7 @@ final class Departures {
                 && state.isInUse(member.backend())
                 && state.members(Role.BROKER).stream()
                         .filter(peer -> peer.backend().equals(member.backend()) && !state.isLeaving(peer.name()))
+                        .filter(peer -> peer.liveness() != Liveness.LOST)
                         .anyMatch(peer -> !peer.up()
                                 || !conditions
                                         .getOrDefault(peer.name(), Condition.STARTING)

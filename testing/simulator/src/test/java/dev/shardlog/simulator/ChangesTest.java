@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.Comparator;
@@ -163,6 +164,23 @@ class ChangesTest {
 
         scene.cluster.reboot("broker-2");
         dismiss(scene, "broker-1");
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aPeerThatWasDeclaredLostHoldsUpNoRemoval() {
+        Scene scene = loaded(BROKERS);
+        IntStream.range(0, 2).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
+        scene.cluster.awaitGreen();
+        scene.cluster.node("broker-2").kill();
+        scene.until(
+                "the peer is down",
+                () -> !scene.cluster.state().members().get("broker-2").up());
+        long run = scene.cluster.state().members().get("broker-2").incarnation();
+        scene.world.await(scene.clients.commit(new Command.Judge("broker-2", run, Liveness.LOST)));
+
+        dismiss(scene, "broker-1");
+        dismiss(scene, "broker-2");
         assertThat(scene.verify()).isGreaterThan(1000);
     }
 
