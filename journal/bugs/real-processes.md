@@ -1,4 +1,4 @@
-# Bugs found by runs on real processes
+# Bugs found by runs on real processes, and by long runs of the simulator
 
 | Bug | Found by | Test |
 |---|---|---|
@@ -10,3 +10,4 @@
 | Logs had stack traces for a cancelled S3 call and for a merge on a full disk, although both were handled | The soak, and full file systems | None: only the logs changed |
 | A flipped bit in an open Lucene file made Lucene throw an unchecked exception, which stopped the indexer: five times in 150 s of steady damage. The files are now checked before a bug is assumed | Flipping bits in a running indexer's files | `SnapshotsTest.damageThatMakesLuceneThrowEndsTheReplicaAndNotTheNode` |
 | Nothing checked a segment that was never merged, and a replica that missed a document there could have published the result as a sound snapshot. There is now a scrub, and an upload checks the files that it reuses | Reading the code after that | `SnapshotsTest.aBitThatFlipsInAnIdleIndexIsFoundAndMended`, `noSnapshotIsBuiltOnFilesThatWereDamagedAfterTheirOwnUpload` |
+| A removed broker was let go on its peers' word that they were whole, which could date from before its last segment ended. Acknowledged writes were left with one copy, and the loss of that disk lost them. A broker now says as of which version it is whole | Simulator seed 3042992, the only failure in the first 802,000 | `ChangesTest.aBrokerDoesNotLeaveWhileItHoldsOneOfOnlyTwoCopies` |

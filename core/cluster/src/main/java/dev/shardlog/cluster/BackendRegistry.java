@@ -49,6 +49,11 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public long version() {
+        return metadata.state().version();
+    }
+
+    @Override
     public Fate fate(SegmentId segment) {
         List<Shard> shards = metadata.state().shards();
         return segment.shard() < shards.size()

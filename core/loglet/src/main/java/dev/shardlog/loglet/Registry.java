@@ -27,6 +27,9 @@ public interface Registry {
     /** A segment that some chain contains. */
     record Linked(SegmentId id, Placement placement, Fate fate) {}
 
+    /** Rises with the cluster's state, of which every answer here is a view. */
+    long version();
+
     /** Sorted by name. The same list is returned until a server changes. */
     List<Server> servers();
 

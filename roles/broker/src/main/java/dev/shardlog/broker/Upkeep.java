@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +51,7 @@ final class Upkeep {
     private Supplier<List<Linked>> changes;
     private Losses losses = new Losses(List.of(), 0);
     private int relocations;
+    private long wholeAsOfVersion;
 
     Upkeep(Loop loop, Network network, Registry registry, Presence presence, BlockStore store, BrokerTuning tuning) {
         this.loop = loop;
@@ -96,6 +98,9 @@ final class Upkeep {
                 unsettled.remove(segment.id());
             }
         }
+        if (shortNow.isEmpty()) {
+            wholeAsOfVersion = registry.version();
+        }
         shortBefore = shortNow;
         refill.want(lacking);
         report(lacking.size(), unended, stranded);
@@ -136,7 +141,9 @@ final class Upkeep {
         if (stranded > 0) {
             reasons.add("a spare broker for " + stranded + " segments of a lost one");
         }
-        presence.report(new Condition(String.join("; ", reasons), store.figures()));
+        Map<String, Long> figures = new TreeMap<>(store.figures());
+        figures.put(Condition.WHOLE_AS_OF_VERSION, wholeAsOfVersion);
+        presence.report(new Condition(String.join("; ", reasons), figures));
     }
 
     /** Whether a holder is lost. The first holder that is up names a spare, which then refills itself. */

@@ -87,7 +87,8 @@ public final class Coordinator {
     private void startPlacing(Presence presence, Drainer drainer) {
         Duty balancing = new Duty(new Balancer(loop)::plan);
         Duty endingDrains = new Duty(Drainer::finish);
-        Duty departures = new Duty(state -> Departures.plan(state, conditions));
+        Departures leavers = new Departures();
+        Duty departures = new Duty(state -> leavers.plan(state, conditions));
         Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         loop.every(TICK, () -> {
             balancing.run();

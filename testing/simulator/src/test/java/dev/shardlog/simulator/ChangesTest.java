@@ -10,7 +10,9 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.Comparator;
@@ -182,6 +184,40 @@ class ChangesTest {
         dismiss(scene, "broker-1");
         dismiss(scene, "broker-2");
         assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aBrokerDoesNotLeaveWhileItHoldsOneOfOnlyTwoCopies() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.cluster.add(Role.BROKER, BROKERS);
+        scene.cluster.awaitGreen();
+        scene.runMillis(1000);
+        List<String> holders = scene.open(0).placement().holders().stream()
+                .map(Placement.Holder::name)
+                .toList();
+        String behind = holders.get(0);
+        String leaver = holders.get(1);
+        Wires.Rule missed = scene.world
+                .wires()
+                .drop(message -> message.to().equals(behind) && !message.from().startsWith("metadata"));
+        scene.call(0).await();
+        assertThat(missed.hits()).isPositive();
+        // So that its word that it is whole dates from before the segment's end.
+        Wires.Rule deaf = scene.world.wires().drop(message -> message.to().equals(behind));
+        scene.world.await(scene.clients.commit(new Command.Dismiss(leaver)));
+        scene.until("the segment has ended", () -> !scene.open(0).placement().names(leaver));
+        scene.runMillis(600);
+        assertThat(scene.cluster.condition(behind).ready()).isTrue();
+        assertThat(scene.cluster.state().members().get(behind).up()).isTrue();
+        assertThat(scene.cluster.state().hasLeft(leaver)).isFalse();
+
+        missed.lift();
+        deaf.lift();
+        scene.until("it has left", () -> scene.cluster.state().hasLeft(leaver));
+        scene.cluster.turnOffRemoved();
+        scene.cluster.node(holders.get(2)).kill();
+        scene.cluster.start(holders.get(2), new SimDisk(scene.world.random()));
+        assertThat(scene.verify()).isEqualTo(1);
     }
 
     @Test

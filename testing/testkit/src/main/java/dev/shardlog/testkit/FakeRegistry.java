@@ -185,6 +185,11 @@ public final class FakeRegistry {
         }
 
         @Override
+        public long version() {
+            return seen.version();
+        }
+
+        @Override
         public Supplier<List<Linked>> follow() {
             Map<SegmentId, Linked> told = new TreeMap<>();
             return () -> {
