@@ -4,7 +4,7 @@
 
 With 120 indexers and two replicas, a search asks 60 sets, and waits for the slowest. The full-size scenario sends 2,500 searches a
 second from its first moment, to JVMs that have compiled nothing. On a quarter of that cluster the query p99 was 166 ms. At full size,
-57% of queries failed, although the indexers' machines were about 40% idle.
+57% of queries failed, although the indexers' machines were a third idle.
 
 ## What we tried
 
