@@ -21,7 +21,7 @@ Its first run, before any fault, found resends logged twice. [The bugs](bugs/ind
 | A resend gets the same acks | Resends race with their originals, follow at once, and follow after up to 14 s |
 | 400 and 413 log nothing and leave the sequence free | Valid writes go with an invalid or oversized one, and the sequence is then used |
 | 409 | Earlier sequences get their first acks or 409; altered content gets 409 |
-| 410 for an expired producer | 16,000 producers write to one shard. The first one's resend gets 410, also after every writer is killed |
+| 410 for an expired producer | 20,000 producers write to one shard. The first one's resend gets its acks after 16,000, and 410 at the end, also after every writer is killed |
 | 401 | A wrong token |
 | An answer or a retryable refusal within 2 s | Every HTTP append to a node that was running, with 0.2 s allowed for the recorder |
 | Healthy shards take writes without the metadata store | All members and coordinators die for 10 s, and every append after the third second must get 200 |
@@ -31,18 +31,30 @@ Its first run, before any fault, found resends logged twice. [The bugs](bugs/ind
 | Replicas agree | Their digests, at the end |
 | Cleanup waits, and 410 never skips | No head passes a commit. Consumers that register during cleanup get no 410. A 410 lies below a later head |
 | A commit beyond the tail is refused | 400 |
-| Disk is freed | Each broker's and store's folder, less snapshots, falls below 1 MiB by `du` |
+| Disk is freed | Each broker's and store's folder, less snapshots and checkpoints, falls below 1 MiB by `du` |
 | The latest order wins, and `if_version` holds | Each version's desired backends follow from one order on the version before. Stale orders are sent on purpose |
 | An interrupted switch converges | Nodes die during switches. The last `switch` command is given 0.5 to 2 s, killed if it is still running, and run again |
 | Health | Never green with a node down for 5 s; red with no indexer; green again after every spoiled disk, before the next is spoiled |
 | An old or empty disk costs only time | All of the above, for every role |
+| A document write's answer is true | The log is replayed by OpenSearch's rules for create, update, `if_seq_no` and external versions. Each status, `_version` and `_seq_no` must match, and so must gets |
+| A gateway never doubles or reorders a write | Each single or bulk action is logged once if it succeeded, at most once if unanswered, and never after a 429 |
+| `Idempotency-Key` | Resends go to any node, racing the original or up to 150 s later, and must get the same items. Other actions get 409 and log nothing |
+| `refresh` | Every later search shows the write |
+| A deleted index stays deleted, and its successor keeps its writes | One index is deleted and made again every few seconds, under writes |
+| An alias swaps at one moment | Searches and gets through it always find exactly one generation's marker, and writes follow it |
+| Sorted pages and aggregations | `search_after`, `from`, `terms`, `stats` and `histogram` after `_refresh` equal the replay |
+| Rebuilt replicas equal the log | At the end every indexer is wiped, and documents, counts, pages and digests are compared again |
+| A paused plan moves nothing, and then finishes or rolls back | With a coordinator, writer or metadata member killed or paused at each stage |
+| Shards fall back and return | A whole backend stops for 10 s. Every append after the sixth second must get 200 |
+| A drained backend is not needed | Its servers are paused, and every shard is read from its head. Only a drain may change a record's segment |
+| Writers, brokers and indexers join and leave | One is added and another removed, dead or alive, while a third is killed |
 
 Faults: kills and pauses of up to five nodes; an old or empty folder for every role, alone, with a dead writer and object log,
 and with every node killed; all indexers wiped; `down` and `up`; writers that flap or sleep for up to 18 s; and outages of the
 store, the brokers, the object logs and the metadata.
 
 **Not checked here:** power loss, partitions, damaged or full disks, clock jumps, bounded memory, and anything at full size.
-Nor were the rest of the search API, paced switches, drains, and adding or removing nodes.
+Nor were scores, guards, new backends, or changes of the metadata members.
 
 ## The runs
 
@@ -68,6 +80,11 @@ store's catch-up, and the drain's copies. It found the store's skipped PUT, and 
 - `aLinkThatWinsUnheardIsWhatTheNextOwnerSeals` is sound, but its link commits before the takeover begins. In the race
   itself the link must lose, because a sealer has already raised the epoch. `RivalOwnersTest` forces that, with a write that the
   old owner acknowledges after its proposed end.
+
+A second review read the document API, the deletion of indexes, drains, removals, and the later work on speed in the brokers,
+the writer, the client and the wire. It found five of [the bugs](bugs/independent.md). It also read the edits to fault tests. Three checks
+had been loosened for drains, and were restored. `messagesFromAnEarlierRoundChangeNothingAndAParkedReaderSkipsNothing` had not:
+it now waits for its hundred held requests, and also proves their kinds.
 
 ## What it taught
 
