@@ -5,7 +5,7 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
-import java.time.Duration;
+import dev.shardlog.runtime.GrowingTimeout;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 
 /** One round of sealing a segment on all of its brokers. It ends as soon as the answers are enough for its caller. */
 final class Poll {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final Peers peers;
     private final SegmentId segment;
@@ -24,14 +23,14 @@ final class Poll {
     private final List<String> excuses = new ArrayList<>();
     private Runnable onProgress = () -> {};
 
-    Poll(Peers peers, SegmentId segment, Placement placement) {
+    Poll(Peers peers, GrowingTimeout timeout, SegmentId segment, Placement placement) {
         this.peers = peers;
         this.segment = segment;
         this.holders = placement.holders();
         for (Holder holder : holders) {
             peers.loop()
                     .when(
-                            peers.call(holder.name(), new SealSegment(segment), TIMEOUT),
+                            timeout.call(allowed -> peers.call(holder.name(), new SealSegment(segment), allowed)),
                             answer -> {
                                 answers.put(holder, answer);
                                 onProgress.run();

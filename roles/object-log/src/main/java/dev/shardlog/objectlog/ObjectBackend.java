@@ -14,6 +14,7 @@ import dev.shardlog.objectlog.Messages.SealUploads;
 import dev.shardlog.objectlog.Messages.Tail;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -27,19 +28,21 @@ import java.util.function.Predicate;
 
 /** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
 public final class ObjectBackend implements Backend {
-    private static final Duration IN_BAND_SEAL_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
     private static final int SERVICES_TRIED = 3;
 
     private final Loop loop;
     private final Network network;
     private final Registry registry;
+    private final GrowingTimeout sealTimeout;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
     public ObjectBackend(Loop loop, Network network, Registry registry) {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
+        this.sealTimeout = new GrowingTimeout(loop, Duration.ofSeconds(1), Duration.ofSeconds(16));
         loop.every(Reachability.TICK, this::tick);
     }
 
@@ -128,11 +131,8 @@ public final class ObjectBackend implements Backend {
         }
 
         private CompletableFuture<Tail> sealedTail() {
-            return ask(
-                    new SealUploads(holder.incarnation(), segment),
-                    ServiceLink::isUsable,
-                    IN_BAND_SEAL_TIMEOUT,
-                    SERVICES_TRIED);
+            return sealTimeout.call(allowed -> ask(
+                    new SealUploads(holder.incarnation(), segment), ServiceLink::isUsable, allowed, SERVICES_TRIED));
         }
 
         /** Turns to another service only once this one fails {@code fit}, since a seal there fences the holder. */

@@ -19,7 +19,9 @@ import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -153,6 +155,35 @@ class SwitchTrapsTest {
         assertThat(answers.verdict(0)).isEqualTo(Append.Verdict.DELAYED);
         deaf.lift();
         mute.lift();
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    @Tag("trap-10")
+    void aTakeoverFinishesThoughEverySealTakesThreeSeconds(String backend) {
+        Scene scene = new Scene(1, backend);
+        scene.call(0).await();
+        String old = scene.owner(0);
+        scene.cluster.node(old).kill();
+        CompletableFuture<Ack> waiting = scene.call(0).send();
+        Deque<Wires.Rule> slow = new ArrayDeque<>();
+        int held = 0;
+        for (int tenths = 0; tenths < 300 && !waiting.isDone(); tenths++) {
+            slow.addLast(scene.world
+                    .wires()
+                    .hold(message -> message.answer()
+                            && message.request().getClass().getSimpleName().startsWith("Seal")));
+            scene.runMillis(100);
+            slow.getLast().stopMatching();
+            held += slow.getLast().hits();
+            if (slow.size() > 30) {
+                slow.removeFirst().lift();
+            }
+        }
+        assertThat(held).isPositive();
+        assertThat(waiting).isCompleted();
+        scene.cluster.reboot(old);
         assertThat(scene.verify()).isEqualTo(2);
     }
 
