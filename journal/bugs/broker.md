@@ -8,3 +8,4 @@
 - Above capacity, giving up on one lagging broker made a writer give up on all three. A profile of an overloaded run found it; `BrokerPlacementTest.abandoningWhatNoBrokerHasConfirmedShunsNone`.
 - A full broker could not free part of a merged file, which is larger than the fixed reserve. Found by rereading the merge;
   `aFullDiskStillHasRoomToFreePartOfAMergedFile`.
+- A takeover never finished while its seals took over 1 s, on either backend: each attempt timed out and dropped the late answer. A full-size run whose seals stayed held found it; `SwitchTrapsTest.aTakeoverFinishesThoughEverySealTakesThreeSeconds`.
