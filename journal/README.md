@@ -47,6 +47,15 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
 
+## Many machines
+
+| Entry | Subject |
+|---|---|
+| [Searching 60 sets of replicas](search-fan-out.md) | Each is asked for its share of the hits, and retries back off |
+| [Snapshots against the object log](snapshot-traffic.md) | Uploads are spread over their period |
+| [Placing shards by load](placement.md) | Only hot shards get a weight, and it lives in the metadata |
+| [Many load generators](many-generators.md) | They share out the shards, so the verdict is unchanged |
+
 ## Checking the work
 
 | Entry | Subject |
@@ -65,4 +74,4 @@ Each list says what a bug was and what found it.
 | Storage | [Brokers](bugs/broker.md), [Object log](bugs/object-log.md), [Object store](bugs/object-store.md), [Metadata](bugs/metadata.md) |
 | Documents and search | [Indexers](bugs/indexer.md), [Search](bugs/search.md), [Document API](bugs/documents.md) |
 | Interfaces and tools | [Gateway and `load`](bugs/gateway.md), [Public interfaces](bugs/interfaces.md), [Host, node and command](bugs/host.md), [Switch plans](bugs/operating.md), [Scenario runner](bugs/bench.md) |
-| How they were found | [The independent check](bugs/independent.md), [Runs on real processes](bugs/real-processes.md) |
+| How they were found | [The independent check](bugs/independent.md), [Runs on real processes](bugs/real-processes.md), [Runs on many machines](bugs/scale.md) |
