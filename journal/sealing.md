@@ -46,3 +46,21 @@ and proposes the link only once that is durable. It shares the release rule and 
 - Backends stop confirming a segment once they see its end. If they hear of a link and its writer does not, its writes wait
   until it does. A scripted test with a writer made deaf to the metadata showed this; it needs the commit's answer, the feed
   and the heartbeats' answers all to be lost, and the writer is then taken over.
+
+## Measured
+
+`scenarios/held-seal.json` with `--set rate=40000`, three runs of each design, each with the preflight of `c8799a4`. The three clusters ran
+at once on one 32-core machine and every generator ran late, so only the large differences count. Times are in milliseconds.
+
+| | Textbook seal, `8911d70` | Plain cut, `9ca3667` | Bridged cut, `e60fd91` |
+|---|---|---|---|
+| Worst shard's p99, to objects | 1,503, 708, 452 | 1,007, 520, 574 | 842, 452, 472 |
+| Worst shard's p99, back | 261, 216, 228 | 452, 227, 215 | 234, 200, 215 |
+| To objects, with seals and commits held for 3 s | 16,596, 14,754, 15,380 | 3,925, 3,394, 3,741 | 190, 181, 208 |
+| Back, held likewise | 11,384, 9,598, 10,198 | 5,984, 5,975, 5,694 | 254, 243, 299 |
+| Worst second's p99 while held | 33,653, 31,850, 32,571 | 8,700, 8,692, 8,421 | 819, 228, 530 |
+| A held switch to objects takes | Unfinished after 12 s | 7.2 to 7.3 s | 7.2 to 7.3 s |
+| Attempts per write | 2.71, 2.54, 2.56 | 1.13, 1.15, 1.13 | 1.00 |
+
+With quick seals these runs cannot tell the designs apart. With slow ones, only the bridged cut hides the wait. The textbook trial was safe
+in 60 simulator seeds but failed to converge in 4, which was not investigated, so its figures may partly reflect a flaw of the trial.
