@@ -34,6 +34,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
+| [The baseline](baseline.md) | The commit that later ones are measured against |
+| [Collectors, transport and stalls](memory-and-stalls.md) | Reserved heaps, G1 for the log's roles, and epoll |
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
 | [TLS](tls.md) | Nodes use BoringSSL, and a client's token travels inside TLS |
 | [Cliffs at the interfaces](interfaces.md) | The limit on producers is what a shard always keeps; other suspects were left alone |

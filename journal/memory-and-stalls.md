@@ -1,7 +1,7 @@
 # Collectors, transport and stalls
 
 The baseline had the throughput for 400,000 writes a second, and lost it to stalls. Each figure here is from one run on 32 cores, so
-small differences mean nothing.
+small differences mean nothing. Most of these runs left out the comparison that follows the load.
 
 ## Bottlenecks
 
