@@ -64,6 +64,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Can the checks fail?](guards.md) | Fifteen guards were removed in turn, to see what notices |
 | [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
+| [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 
