@@ -7,6 +7,6 @@
 | A busy pair of replicas got every search twice | Reading the code after that run | `FreshnessTest.replicasThatAreBothSlowDoNotGetEverySearchTwice` |
 | One set of replicas supplied all tied hits | Reading the merge | `SearchingTest.anIndexerThatHoldsMoreThanItsShareOfTheBestHitsIsAskedForAll` |
 | All partitions uploaded snapshots at once, and pushed the log off the store | A quarter of the full-size scenario | None; only runs on many machines show it |
-| **Open:** a takeover never finishes while its seals take longer than their fixed timeout of 1 s | A hold that stayed on some writers at full size | None |
+| A takeover never finished while its seals took longer than their fixed timeout of 1 s. The timeout now grows | A hold that stayed on some writers at full size | `SwitchTrapsTest.aTakeoverFinishesThoughEverySealTakesThreeSeconds` |
 | **Open:** some shards on objects stalled for 15 s or more after a zone came back | The full-size cluster | None |
 | **Open:** overloaded brokers are judged silent, and shards fall back to a backend that can take far less | A ramp past the network's limit, on 5 writers | None |
