@@ -17,7 +17,7 @@ small differences mean nothing. Most of these runs left out the comparison that 
 
 ## The collector and the transport
 
-The log at 400,000 writes a second with a live consumer, for 30 s, on a noisy host, at the head of the branch `speed-transport` (`85785f1`).
+The log at 400,000 writes a second with a live consumer, for 30 s, on a noisy host, at the trial commit `85785f1`.
 The generator used the servers' collector.
 
 | Choice | p99 | Servers' cores | Longest writer pause |
