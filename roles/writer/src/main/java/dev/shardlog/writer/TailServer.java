@@ -3,9 +3,7 @@ package dev.shardlog.writer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.log.Batch;
 import dev.shardlog.log.ShardLog;
-import dev.shardlog.loglet.Block;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Loop;
@@ -119,12 +117,9 @@ final class TailServer {
             }
             cache.follow(cursor.shard());
             if (cursor.from() < limitFor(cursor, log) && room > 0) {
-                List<Batch> batches = cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
-                byte[] blocks = Block.join(batches.stream().map(Batch::block).toList());
-                long first =
-                        batches.isEmpty() ? cursor.from() : batches.getFirst().position();
-                slices.add(new Fetch.Slice(place, log.mark(), first, blocks));
-                room -= blocks.length;
+                TailCache.Run run = cache.read(cursor.shard(), cursor.from(), Math.min(room, cursor.maxBytes()));
+                slices.add(new Fetch.Slice(place, log.mark(), run.position(), run.blocks()));
+                room -= run.blocks().length;
             } else if (cursor.from() < log.tail()) {
                 unanswered.add(place);
             }

@@ -20,5 +20,5 @@ public record WriterTuning(
         long segmentBytes,
         Duration minSegmentAge) {
     public static final WriterTuning DEFAULT = new WriterTuning(
-            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, 512 << 20, Duration.ofSeconds(8));
+            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, 512 << 20, Duration.ofSeconds(4));
 }
