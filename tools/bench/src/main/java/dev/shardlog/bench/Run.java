@@ -46,7 +46,10 @@ import java.util.stream.Stream;
 public final class Run {
     private static final double MOST_LATE_MS = 50;
     private static final double SETTLE_S = 60;
-    private static final double MOST_READ_BACK_BYTES = 30e9;
+
+    /** Reading back afterwards suspends cleanup, and a log that only grows is not the one that the scenario describes. */
+    private static final double MOST_READ_BACK_BYTES = 10e9;
+
     private static final int COPIES = 3;
 
     /**

@@ -27,6 +27,9 @@ public final class Site implements AutoCloseable {
     private static final int PORT_STEP = 200;
     private static final int PORT_TRIES = 20;
 
+    /** From this many writes a second, page faults in a growing heap show in the p99. */
+    private static final double HEAVY_RATE = 20_000;
+
     private final List<URI> urls;
     private final String token;
     private final Trust trust;
@@ -58,6 +61,9 @@ public final class Site implements AutoCloseable {
             throws IOException, InterruptedException {
         ClusterOptions options = optionsOf(scenario)
                 .with(Map.of(
+                        "reserve_memory",
+                        scenario.cluster()
+                                .getOrDefault("reserve_memory", scenario.rate().peak() >= HEAVY_RATE),
                         "allow_faults",
                         randomFaults || scenario.timeline().stream().anyMatch(Faults::needsHelp)));
         Preflight.check(scenario, options);

@@ -61,6 +61,7 @@ final class UpCommand extends Action {
                 new Setting("retention", "PERIOD", "How long the log is kept at least, such as 5s"),
                 new Setting("object_latency", "PROFILE", "What the object store imposes: local or s3"),
                 new Setting("allow_faults", "BOOLEAN", "Let 'bench' inject faults"),
+                new Setting("reserve_memory", "BOOLEAN", "Take the heaps at the start, for steadier latency"),
                 new Setting("tls", "BOOLEAN", "Use TLS on every port, as on real machines"));
 
         @Override

@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param backend where every shard's log starts
  * @param retention such as {@code 5s} or {@code 48h}
  * @param objectLatency {@code local} or {@code s3}
+ * @param reserveMemory whether local nodes take their heaps from the system as they start
  */
 public record ClusterOptions(
         int shards,
@@ -37,7 +38,8 @@ public record ClusterOptions(
         String retention,
         String objectLatency,
         boolean allowFaults,
-        boolean tls) {
+        boolean tls,
+        boolean reserveMemory) {
     public static final String BROKERS = "brokers";
     public static final String OBJECTS = "objects";
 
@@ -46,7 +48,7 @@ public record ClusterOptions(
     private static final Pattern PERIOD = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
 
     public static final ClusterOptions DEFAULT =
-            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false, false);
+            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false, false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);

@@ -16,6 +16,7 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
 
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
+    private static final long USUAL_MIB_PER_WEIGHT = 384;
 
     static JvmOptions ofThisMachine() {
         OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -31,43 +32,58 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+PerfDisableSharedMem",
-                "-Xmx" + heapMib(role, cluster) + "m"));
+                "-XX:+PerfDisableSharedMem"));
         String cache = System.getProperty("shardlog.cache");
         if (cache != null) {
             options.addAll(List.of("-XX:SharedArchiveFile=" + cache, "-Xlog:cds*=off"));
         }
         boolean small = cores <= FEW_CORES || weight(role) == 1;
+        long mostMib = heapMib(role, cluster, MAX_MIB_PER_WEIGHT);
+        long usualMib = heapMib(role, cluster, USUAL_MIB_PER_WEIGHT);
+        boolean reserves = cluster.reserveMemory() && !small && chosen.stream().noneMatch(o -> o.startsWith("-Xmx"));
+        // G1 would touch what it adds to a heap with every thread stopped. What an indexer needs depends on its data.
+        options.add("-Xmx" + (reserves && role != Role.INDEXER ? usualMib : mostMib) + "m");
+        if (reserves) {
+            options.addAll(List.of("-Xms" + usualMib + "m", "-XX:+AlwaysPreTouch"));
+            if (System.getProperty("os.name").equals("Linux")) {
+                options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
+            }
+        }
         options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : concurrentCollector(role));
+            options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role, usualMib));
         }
         options.addAll(chosen);
         return options;
     }
 
     /** An indexer keeps each changed document for about a second, and a collector that pauses would copy them all. */
-    private static List<String> concurrentCollector(Role role) {
+    private static List<String> collector(Role role, long usualMib) {
         return role == Role.INDEXER
-                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2")
-                : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4");
+                ? List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2", "-XX:SoftMaxHeapSize=" + usualMib + "m")
+                : List.of(
+                        "-XX:+UseG1GC",
+                        "-XX:MaxGCPauseMillis=10",
+                        "-XX:ParallelGCThreads=4",
+                        "-XX:MaxNewSize=" + usualMib / 2 + "m",
+                        "-XX:NewSize=" + usualMib / 4 + "m",
+                        "-XX:MaxTenuringThreshold=1");
     }
 
     /** The heaps together may take half of the machine, and leave the rest to buffers and the page cache. */
-    private long heapMib(Role role, ClusterOptions cluster) {
+    private long heapMib(Role role, ClusterOptions cluster, long mibPerWeight) {
         long weights = Arrays.stream(Role.values())
                 .mapToLong(each -> (long) weight(each) * cluster.count(each))
                 .sum();
-        return Math.max(MIN_HEAP_MIB, weight(role) * Math.min(MAX_MIB_PER_WEIGHT, (memoryBytes >> 21) / weights));
+        return Math.max(MIN_HEAP_MIB, weight(role) * Math.min(mibPerWeight, (memoryBytes >> 21) / weights));
     }
 
     private static int weight(Role role) {
         return switch (role) {
             case METADATA, COORDINATOR -> 1;
             case BROKER, OBJECT_STORE -> 2;
-            case OBJECT_LOG -> 3;
             case WRITER -> 4;
-            case INDEXER -> 5;
+            case OBJECT_LOG, INDEXER -> 5;
         };
     }
 
