@@ -66,9 +66,27 @@ Each run had 16 shards, 5 s of retention and 2 to 4 minutes of faults, on a busy
 | b463b36 | 7 | All promises kept. One run had two empty pages below the tail, which the manual then ruled out and now allows |
 | c764468 | 6 | All kept. Two spoiled disks back to back, and two drew only outages, pauses and switches |
 | b37574c | 3 | All kept |
+| 6a95f89 | 4 | All kept, now with documents, aliases, plans, drains and changes of members. One run was short. Four before them could not start, which was a bug |
+| b170b50 | 4 | One drain missed its 90 s, which was a bug. Two runs showed faults of the check itself; see below |
+| d442142 | 4 | All kept, but one append took 2.26 s |
+| 30ba6ad | 3 | All kept |
+| 100ab2c | 2 | All kept. These drew only drains, brokers' removals, wiped indexers, sleepers and outages of the metadata |
+| f570a1e | 4 | No wrong answer. **Two runs failed the limit of 2 s**: three appends took 2.33 to 2.48 s |
 
-The 16 whole runs hold 2,628,583 writes, 15,241 repeated acks, 194,312 gets, 25,317 searches and counts, 859 switch orders,
+The 16 whole runs up to b37574c hold 2,628,583 writes, 15,241 repeated acks, 194,312 gets, 25,317 searches and counts, 859 switch orders,
 1,876 kills and pauses, and 160 spoiled disks. The judge named the broken promise in each of 22 doctored histories.
+
+The 21 later runs hold 2,881,355 appended writes, 491,970 document writes, 53,243 repeated items, 570 deleted indexes, 926 alias
+swaps, 2,001 pagings, 15 plans, 15 fallbacks, 19 drains, 45 replaced nodes, 1,571 kills and pauses, and 136 spoiled disks. The four at
+f570a1e hold 626,347 appended writes and 105,256 document writes. The judge named the broken promise in each of 52 doctored histories.
+
+**The four slow appends are not mended.** Each succeeded, and each went to an indexer within 2 s of its starting to listen, on
+32 cores with a load average of 40 to 80. That node's other requests were as slow. A cold JVM short of CPU is the likely cause,
+but it was not shown, and the limit was left as it is.
+
+Two checks were changed after they failed at b170b50. A count was compared with one possible outcome of unanswered deletes, and now
+uses the last get to choose. And the stores kept 1.1 and 2.1 MB, in log objects with no document: the open segments' checkpoints,
+which now list idempotency keys too. Such files no longer count toward the 1 MiB, up to 144 bytes for each remembered producer or key.
 
 ## The review
 
