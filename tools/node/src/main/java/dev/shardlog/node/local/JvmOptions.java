@@ -51,7 +51,12 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                 options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
             }
         }
-        options.add(small ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=3");
+        if (small) {
+            options.add("-XX:TieredStopAtLevel=1");
+        } else if (role != Role.INDEXER) {
+            // An indexer keeps all its compilers: its first queries wait while they work through Lucene.
+            options.add("-XX:CICompilerCount=3");
+        }
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role));
             options.addAll(sized ? collectorSizes(role, usualMib) : List.of());
