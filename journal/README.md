@@ -47,6 +47,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Layout in Lucene](index-layout.md) | One index for many shards, with each changed document indexed once per refresh |
 | [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
+| [Cold indexers](cold-indexers.md) | The first queries wait for the compiler, so indexers keep all its threads |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
 
 ## Many machines
