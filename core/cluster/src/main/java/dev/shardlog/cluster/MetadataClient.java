@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.runtime.GrowingTimeout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -51,6 +52,7 @@ public final class MetadataClient implements Metadata {
     private final MemberSeeker leader;
     private final MemberSeeker feed;
     private final Trigger syncRound;
+    private final GrowingTimeout fetchTimeout;
     private final List<Runnable> listeners = new ArrayList<>();
     private volatile ClusterState state = ClusterState.UNCREATED;
     private volatile boolean reachable;
@@ -60,7 +62,6 @@ public final class MetadataClient implements Metadata {
     private int syncRounds;
     private @Nullable CompletableFuture<ClusterState> nextSync;
     private @Nullable CompletableFuture<ClusterState> fetching;
-    private Duration fetchTimeout = SHORTEST_FETCH;
 
     public MetadataClient(Loop loop, Network network, List<Address> members) {
         if (members.isEmpty()) {
@@ -73,6 +74,7 @@ public final class MetadataClient implements Metadata {
         this.leader = new MemberSeeker(loop, network, () -> this.members, PATIENCE);
         this.feed = new MemberSeeker(loop, network, () -> this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
         this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
+        this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
         loop.execute(this::follow);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
     }
@@ -231,20 +233,15 @@ public final class MetadataClient implements Metadata {
         }
         CompletableFuture<ClusterState> fetched = new CompletableFuture<>();
         fetching = fetched;
-        long startNs = loop.nowNs();
         loop.when(
-                network.call(member, new FetchState(atLeast), fetchTimeout),
+                fetchTimeout.call(allowed -> network.call(member, new FetchState(atLeast), allowed)),
                 whole -> {
                     fetching = null;
-                    fetchTimeout = SHORTEST_FETCH.plusNanos(2 * (loop.nowNs() - startNs));
                     advance(whole);
                     fetched.complete(whole);
                 },
                 failure -> {
                     fetching = null;
-                    if (loop.hasElapsed(startNs, fetchTimeout) && fetchTimeout.compareTo(LONGEST_FETCH) < 0) {
-                        fetchTimeout = fetchTimeout.multipliedBy(2);
-                    }
                     fetched.completeExceptionally(failure);
                 });
         return fetched;

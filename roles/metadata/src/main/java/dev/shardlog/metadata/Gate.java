@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.runtime.GrowingTimeout;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.runtime.Address;
@@ -66,7 +67,8 @@ final class Gate {
     private final Set<Address> asked = new HashSet<>();
     private final Set<Address> lost = new HashSet<>();
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
-    private Duration handOverTimeout = SURVEY_TIMEOUT;
+    /** The image may be large. */
+    private final GrowingTimeout handOverTimeout;
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
@@ -76,6 +78,7 @@ final class Gate {
         this.network = network;
         this.self = self;
         this.members = members;
+        this.handOverTimeout = new GrowingTimeout(loop, SURVEY_TIMEOUT, LONGEST_HANDOVER);
         this.source = self;
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
@@ -161,9 +164,8 @@ final class Gate {
     private void copy(Address from, boolean barrier) {
         source = from;
         copying = true;
-        long startNs = loop.nowNs();
         loop.when(
-                network.call(from, new HandOver(barrier), handOverTimeout),
+                handOverTimeout.call(allowed -> network.call(from, new HandOver(barrier), allowed)),
                 image -> {
                     copying = false;
                     if (barrier || (obstacle() == null && isBest(image))) {
@@ -172,9 +174,6 @@ final class Gate {
                 },
                 failure -> {
                     barrierFailed = barrier;
-                    if (loop.hasElapsed(startNs, handOverTimeout) && handOverTimeout.compareTo(LONGEST_HANDOVER) < 0) {
-                        handOverTimeout = handOverTimeout.multipliedBy(2); // The image may be large.
-                    }
                     copying = false;
                 });
     }

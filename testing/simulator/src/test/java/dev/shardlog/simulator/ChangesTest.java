@@ -33,6 +33,17 @@ class ChangesTest {
         return scene;
     }
 
+    private static Scene withFiveBrokersAndTheSecondDown() {
+        Scene scene = loaded(BROKERS);
+        IntStream.range(0, 2).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
+        scene.cluster.awaitGreen();
+        scene.cluster.node("broker-2").kill();
+        scene.until(
+                "the peer is down",
+                () -> !scene.cluster.state().members().get("broker-2").up());
+        return scene;
+    }
+
     private static void dismiss(Scene scene, String name) {
         scene.world.await(scene.clients.commit(new Command.Dismiss(name)));
         scene.until(name + " has left", () -> scene.cluster.state().hasLeft(name));
@@ -144,13 +155,7 @@ class ChangesTest {
 
     @Test
     void aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt() {
-        Scene scene = loaded(BROKERS);
-        IntStream.range(0, 2).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
-        scene.cluster.awaitGreen();
-        scene.cluster.node("broker-2").kill();
-        scene.until(
-                "the peer is down",
-                () -> !scene.cluster.state().members().get("broker-2").up());
+        Scene scene = withFiveBrokersAndTheSecondDown();
         scene.world.await(scene.clients.commit(new Command.Dismiss("broker-1")));
         scene.until(
                 "no open segment is on it",
@@ -171,13 +176,7 @@ class ChangesTest {
 
     @Test
     void aPeerThatWasDeclaredLostHoldsUpNoRemoval() {
-        Scene scene = loaded(BROKERS);
-        IntStream.range(0, 2).forEach(added -> scene.cluster.add(Role.BROKER, BROKERS));
-        scene.cluster.awaitGreen();
-        scene.cluster.node("broker-2").kill();
-        scene.until(
-                "the peer is down",
-                () -> !scene.cluster.state().members().get("broker-2").up());
+        Scene scene = withFiveBrokersAndTheSecondDown();
         long run = scene.cluster.state().members().get("broker-2").incarnation();
         scene.world.await(scene.clients.commit(new Command.Judge("broker-2", run, Liveness.LOST)));
 

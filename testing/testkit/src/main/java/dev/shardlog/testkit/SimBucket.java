@@ -52,46 +52,18 @@ public final class SimBucket {
         public static final Speed S3 = new Speed(new Latency(80, 250), new Latency(25, 120), new Latency(40, 200), 10);
     }
 
-    /** Stops the requests, or the replies, that it matches until it is lifted. */
-    public final class Rule {
-        private final Predicate<Call> matches;
-        private final Stage stage;
-        private final List<Runnable> held = new ArrayList<>();
-        private int hits;
-
-        private Rule(Predicate<Call> matches, Stage stage) {
-            this.matches = matches;
-            this.stage = stage;
-            rules.add(this);
+    /** Refuses or holds requests, or holds their replies. */
+    public static final class Rule extends Interception<Call> {
+        private Rule(List<Interception<Call>> stage, Predicate<Call> matches, boolean keeps) {
+            super(stage, matches, keeps);
         }
-
-        /** How many it has stopped, which lets a test prove that it reached its interleaving. */
-        public int hits() {
-            return hits;
-        }
-
-        /** Lets new ones pass, and keeps those already held until {@link #lift}. */
-        public void stopMatching() {
-            rules.remove(this);
-        }
-
-        /** Lets new ones pass, and those that were held go on, even if their callers have given up or died. */
-        public void lift() {
-            stopMatching();
-            held.forEach(resume -> world.afterNs(0, resume));
-            held.clear();
-        }
-    }
-
-    private enum Stage {
-        REFUSE,
-        REQUEST,
-        REPLY
     }
 
     private final World world;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
-    private final List<Rule> rules = new ArrayList<>();
+    private final List<Interception<Call>> refusals = new ArrayList<>();
+    private final List<Interception<Call>> requestHolds = new ArrayList<>();
+    private final List<Interception<Call>> replyHolds = new ArrayList<>();
     private final long[] counts = new long[Verb.values().length];
     private long putBytes;
     private Speed speed = Speed.LOCAL;
@@ -133,17 +105,17 @@ public final class SimBucket {
 
     /** Holds requests before they act. Their callers time out meanwhile. {@code call -> true} is a silent outage. */
     public Rule hold(Predicate<Call> matches) {
-        return new Rule(matches, Stage.REQUEST);
+        return new Rule(requestHolds, matches, true);
     }
 
     /** Lets requests act, and holds their replies. */
     public Rule holdReplies(Predicate<Call> matches) {
-        return new Rule(matches, Stage.REPLY);
+        return new Rule(replyHolds, matches, true);
     }
 
     /** Throttles requests: they fail, and have no effect. */
     public Rule refuse(Predicate<Call> matches) {
-        return new Rule(matches, Stage.REFUSE);
+        return new Rule(refusals, matches, false);
     }
 
     /** What is stored now. A test may change it, to lose or damage an object. */
@@ -178,25 +150,14 @@ public final class SimBucket {
     }
 
     /** Runs a step now, or when the rule that stops it is lifted. */
-    private void pass(Call call, Stage stage, Runnable step) {
-        for (Rule rule : rules) {
-            if (rule.stage == stage && rule.matches.test(call)) {
-                rule.hits++;
-                rule.held.add(step);
-                return;
-            }
+    private void pass(Call call, List<Interception<Call>> holds, Runnable step) {
+        if (!Interception.stops(holds, call, () -> world.afterNs(0, step))) {
+            step.run();
         }
-        step.run();
     }
 
     private boolean refuses(Call call) {
-        for (Rule rule : rules) {
-            if (rule.stage == Stage.REFUSE && rule.matches.test(call)) {
-                rule.hits++;
-                return true;
-            }
-        }
-        return happens(errors);
+        return Interception.stops(refusals, call, () -> {}) || happens(errors);
     }
 
     private final class View implements Bucket {
@@ -295,12 +256,12 @@ public final class SimBucket {
             boolean replyLost = happens(chaos);
             world.afterNs(
                     actsAtNs,
-                    () -> pass(call, Stage.REQUEST, () -> {
+                    () -> pass(call, requestHolds, () -> {
                         T answer = action.get();
                         if (!replyLost) {
                             pass(
                                     call,
-                                    Stage.REPLY,
+                                    replyHolds,
                                     () -> node.schedule(Duration.ofNanos(totalNs - actsAtNs), () -> {
                                         timer.cancel();
                                         result.complete(answer);

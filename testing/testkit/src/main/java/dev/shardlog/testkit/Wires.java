@@ -1,5 +1,7 @@
 package dev.shardlog.testkit;
 
+import java.util.function.Function;
+import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.runtime.Request;
@@ -21,40 +23,18 @@ public final class Wires {
      */
     public record Message(String from, String to, Request<?> request, boolean answer) {}
 
-    /** Stops the messages that it matches until it is lifted. */
-    public final class Rule {
-        private final Predicate<Message> matches;
-        private final boolean keeps;
-        private final List<Runnable> held = new ArrayList<>();
-        private int hits;
-
+    /** Drops or holds messages. */
+    public final class Rule extends Interception<Message> {
         private Rule(Predicate<Message> matches, boolean keeps) {
-            this.matches = matches;
-            this.keeps = keeps;
-        }
-
-        /** How many messages it has stopped, which lets a test prove that it reached its interleaving. */
-        public int hits() {
-            return hits;
-        }
-
-        /** Lets new messages pass, and keeps those already held until {@link #lift}. */
-        public void stopMatching() {
-            rules.remove(this);
-        }
-
-        /** Lets new messages pass, and sends on those that were held. */
-        public void lift() {
-            stopMatching();
-            held.forEach(Runnable::run);
-            held.clear();
+            super(rules, matches, keeps);
         }
     }
 
     private final World world;
     private final Map<String, SimNode> nodes = new HashMap<>();
     private final Map<String, Map<String, Long>> lastArrivalNs = new HashMap<>();
-    private final List<Rule> rules = new ArrayList<>();
+    private final List<Interception<Message>> rules = new ArrayList<>();
+    private Function<Message, Duration> extraDelay = message -> Duration.ZERO;
     private double chaos;
     private boolean encodes = true;
 
@@ -63,11 +43,11 @@ public final class Wires {
     }
 
     public Rule drop(Predicate<Message> matches) {
-        return add(new Rule(matches, false));
+        return new Rule(matches, false);
     }
 
     public Rule hold(Predicate<Message> matches) {
-        return add(new Rule(matches, true));
+        return new Rule(matches, true);
     }
 
     public Rule isolate(String node) {
@@ -77,6 +57,11 @@ public final class Wires {
     /** Sets the chance that a message is lost, and equally that it is doubled, and that it is overtaken. */
     public void setChaos(double chance) {
         chaos = chance;
+    }
+
+    /** Makes each message take this much longer. Those that follow it may overtake it. */
+    public void setExtraDelay(Function<Message, Duration> delay) {
+        extraDelay = delay;
     }
 
     /** Passes messages by reference, which is much faster, rather than through {@link Wire}. */
@@ -99,18 +84,12 @@ public final class Wires {
 
     /** Hands a message to whichever process has the address when it arrives. */
     void send(Message message, Consumer<SimNode> receive) {
-        for (Rule rule : rules) {
-            if (rule.matches.test(message)) {
-                rule.hits++;
-                if (rule.keeps) {
-                    rule.held.add(() -> send(message, receive));
-                }
-                return;
-            }
+        if (Interception.stops(rules, message, () -> send(message, receive))) {
+            return;
         }
         int copies = happens() ? 0 : happens() ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
-            world.afterNs(drawDelayNs(message), () -> {
+            world.afterNs(drawDelayNs(message) + extraDelay.apply(message).toNanos(), () -> {
                 SimNode node = nodes.get(message.to());
                 if (node != null) {
                     node.run(() -> receive.accept(node));
@@ -131,10 +110,5 @@ public final class Wires {
 
     private boolean happens() {
         return chaos > 0 && world.random().nextDouble() < chaos;
-    }
-
-    private Rule add(Rule rule) {
-        rules.add(rule);
-        return rule;
     }
 }
