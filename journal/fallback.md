@@ -17,10 +17,23 @@ We chose the last. Nothing is stored: the shard's `target` stays as ordered, and
 
 ## What counts as silence
 
-No confirmation at all, to a shard that awaits one, for 2 s. A slow backend that still makes progress is not left, since moving
+No headway at all, by the servers that a shard awaits, for 2 s. A slow backend that still makes progress is not left, since moving
 a brownout's load is the operator's call. Each backend replaces a single dead server in about a second, which is why the limit is
 not lower. The writer counts its own 50 ms ticks rather than time, so that being paused for 5 s does not make it blame the store
 (`FallbackTest` has this case).
+
+At first each shard judged by its own confirmations. Past the network's limit a queue is longer than 2 s, so working brokers were left.
+
+| Sign of life | Against it |
+|---|---|
+| This shard was confirmed | The bug above |
+| Any shard was confirmed by that backend | After a cut the queue holds abandoned copies, which confirm nothing. And with many brokers, a shard on two hung ones would wait 10 s while others progress |
+| Two of this segment's brokers answered any parcel of this writer (chosen) | One more method in the backend's contract |
+
+Three things deepened the overload itself. A parcel was sent again after 1 s, though it was only queued, and the late answer was thrown
+away; now it is sent again only when a later one has been answered, or as a single probe. A broker that was a millisecond
+behind the other two was given up once their common queue passed 3 s, which cut every shard; now only its lag behind them counts. And rolls, which send each write twice until
+the old segment has caught up, went on as usual; now one that is only due to age is put off while the backend lags.
 
 ## Coming back
 

@@ -7,6 +7,7 @@
 | A busy pair of replicas got every search twice | Reading the code after that run | `FreshnessTest.replicasThatAreBothSlowDoNotGetEverySearchTwice` |
 | One set of replicas supplied all tied hits | Reading the merge | `SearchingTest.anIndexerThatHoldsMoreThanItsShareOfTheBestHitsIsAskedForAll` |
 | All partitions uploaded snapshots at once, and pushed the log off the store | A quarter of the full-size scenario | None; only runs on many machines show it |
-| A takeover never finished while its seals took longer than their fixed timeout of 1 s. The timeout now grows | A hold that stayed on some writers at full size | `SwitchTrapsTest.aTakeoverFinishesThoughEverySealTakesThreeSeconds` |
+| A takeover never finished while its seals took longer than their fixed timeout of 1 s. | A hold that stayed on some writers at full size | `SwitchTrapsTest.aTakeoverFinishesThoughEverySealTakesThreeSeconds` |
 | **Open:** some shards on objects stalled for 15 s or more after a zone came back | The full-size cluster | None |
-| **Open:** overloaded brokers are judged silent, and shards fall back to a backend that can take far less | A ramp past the network's limit, on 5 writers | None |
+| Overloaded brokers were judged silent, and shards fell back to a backend that can take far less. A shard heard nothing while it queued, and parcels that only queued were sent again. [Silence is now the servers'](../fallback.md#what-counts-as-silence) | A ramp past the network's limit, on 5 writers | `FallbackTest.brokersThatAreOverloadedAreNotLeftAndGetNothingTwice` |
+| A takeover under seals held for 3 s cost two seals and the timeouts before them, 9.8 s in simulation. Held links cost 5 s, because a writer made one commit at a time | Two writers cut off at full size | `TakeoverTest` |

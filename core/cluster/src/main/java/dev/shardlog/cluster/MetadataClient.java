@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.runtime.GrowingTimeout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +17,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;

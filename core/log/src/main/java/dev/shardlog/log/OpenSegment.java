@@ -78,6 +78,10 @@ final class OpenSegment implements Loglet.Listener {
         return bytes;
     }
 
+    long headwayNs() {
+        return appender.headwayNs();
+    }
+
     boolean isFull() {
         return appender.isFull();
     }

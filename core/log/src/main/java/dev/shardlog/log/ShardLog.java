@@ -3,10 +3,13 @@ package dev.shardlog.log;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -305,6 +308,17 @@ public final class ShardLog {
     /** Whether the open segment has confirmed less than it was given. */
     public boolean awaitsBackend() {
         return requireNonNull(current).durableLength() < current.appendedLength();
+    }
+
+    /** The open segment's {@link Loglet.Appender#headwayNs}. */
+    public long headwayNs() {
+        return requireNonNull(current).headwayNs();
+    }
+
+    /** How long the oldest batch that is not released has been with the backend. */
+    public Duration lag() {
+        return Duration.of(
+                pending.isEmpty() ? 0 : loop.wallMicros() - pending.getFirst().timestamp(), ChronoUnit.MICROS);
     }
 
     /** The chain's open segment. */

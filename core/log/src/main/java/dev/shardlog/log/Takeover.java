@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * only if this owner's first link commits.
  */
 public final class Takeover {
+    private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
     private static final int REPLAY_BYTES = 4 << 20;
 
     /** Usually all there is to replay, and a backend may serve a small read ahead of bulk ones. */
@@ -36,11 +39,13 @@ public final class Takeover {
         }
     }
 
+    private final Loop loop;
     private final Chain chain;
     private final ChainReader reader;
     private final LogTuning tuning;
 
-    public Takeover(Chain chain, ChainReader reader, LogTuning tuning) {
+    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning) {
+        this.loop = loop;
         this.chain = chain;
         this.reader = reader;
         this.tuning = tuning;
@@ -52,8 +57,21 @@ public final class Takeover {
         if (last == null) {
             return completedFuture(new Inheritance(null, 0, new ProducerTable(tuning), 0));
         }
-        Loglet loglet = reader.loglet(last);
-        return loglet.seal().thenCompose(done -> loglet.findTail()).thenCompose(length -> rebuild(last, length));
+        return findTail(reader.loglet(last)).thenCompose(length -> rebuild(last, length));
+    }
+
+    /** A seal that is slow looks like one that is lost. So it is sent again, and the earlier ones may still answer. */
+    private CompletableFuture<Long> findTail(Loglet loglet) {
+        CompletableFuture<Long> tail = new CompletableFuture<>();
+        ask(loglet, tail);
+        return tail;
+    }
+
+    private void ask(Loglet loglet, CompletableFuture<Long> tail) {
+        if (!tail.isDone()) {
+            loop.when(loglet.findTail(), tail::complete, tail::completeExceptionally);
+            loop.schedule(ASK_AGAIN_AFTER, () -> ask(loglet, tail));
+        }
     }
 
     private CompletableFuture<Inheritance> rebuild(Segment last, long length) {

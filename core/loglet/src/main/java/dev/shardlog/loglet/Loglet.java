@@ -1,7 +1,7 @@
 package dev.shardlog.loglet;
 
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,6 +16,9 @@ import java.util.concurrent.CompletableFuture;
  * {@link Registry} says {@link Fate.Dead}, and from then on confirms no append to it.
  */
 public interface Loglet {
+    /** How long {@link #findTail} waits for a server's answer. A caller that suspects a loss calls again meanwhile. */
+    Duration SEAL_TIMEOUT = Duration.ofSeconds(16);
+
     /** Hears of an appender's progress, on the loop, never from inside {@link Appender#append}. */
     interface Listener {
         /** Everything below {@code tail} is durable, and no {@link #findTail} will ever return less. Tails rise. */
@@ -35,6 +38,14 @@ public interface Loglet {
             return false;
         }
 
+        /**
+         * When the servers that have to confirm this segment last got on with this node's appends, to any segment, by
+         * the loop's clock; {@link Long#MIN_VALUE} if that is not known. It tells a long queue from a dead backend.
+         */
+        default long headwayNs() {
+            return Long.MIN_VALUE;
+        }
+
         /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
         void close();
     }
@@ -43,16 +54,10 @@ public interface Loglet {
     Appender open(Listener listener);
 
     /**
-     * Ensures for ever that nothing is confirmed beyond the tail that {@link #findTail} can then find, whoever restarts
-     * with whatever disk. Anyone may call it, any number of times, even before the first append. It fails in a passing
-     * way, within seconds, if too little of the backend answers.
-     */
-    CompletableFuture<Done> seal();
-
-    /**
-     * After {@link #seal} has succeeded here, returns an offset at the edge of a block such that every block ever
-     * confirmed lies below it, and every block below it is durable, by repair if need be. Two calls may differ on
-     * unconfirmed blocks. While it cannot tell, it fails in a passing way and says what it waits for.
+     * Seals the segment, and returns an offset at the edge of a block such that every block that was or ever will be
+     * confirmed lies below it, whoever restarts with whatever disk. Every block below it is durable, by repair if need
+     * be. Anyone may call it, any number of times and while earlier calls are open, even before the first append. Two
+     * calls may differ on unconfirmed blocks. While it cannot tell, it fails in a passing way and says what it waits for.
      */
     CompletableFuture<Long> findTail();
 

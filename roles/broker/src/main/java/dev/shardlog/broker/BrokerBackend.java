@@ -7,10 +7,8 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,6 @@ public final class BrokerBackend implements Backend {
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
     private final Peers peers;
-    private final GrowingTimeout sealTimeout;
     private final Shunned shunned;
     private final Outbox outbox;
     private final Map<Integer, Optional<Placement>> placements = new HashMap<>();
@@ -30,7 +27,6 @@ public final class BrokerBackend implements Backend {
 
     public BrokerBackend(Loop loop, Network network, Registry registry) {
         this.peers = new Peers(loop, network, registry);
-        this.sealTimeout = new GrowingTimeout(loop, Duration.ofSeconds(1), Duration.ofSeconds(16));
         this.shunned = new Shunned(peers, placements::clear);
         this.outbox = new Outbox(peers, shunned, MAX_BACKLOG_BYTES);
     }
@@ -47,7 +43,7 @@ public final class BrokerBackend implements Backend {
 
     @Override
     public Loglet loglet(SegmentId segment, Placement placement) {
-        return new BrokerLoglet(peers, sealTimeout, outbox, segment, placement);
+        return new BrokerLoglet(peers, outbox, segment, placement);
     }
 
     private boolean isUsable(Server server) {

@@ -3,6 +3,7 @@ package dev.shardlog.broker;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * order, so a segment's tail on this broker has no holes below it. A link that falls too far behind is cut for good.
  */
 final class BrokerLink {
-    /** It doubles with each resend, so that a disk slower than this still gets its answer through. */
-    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
+    /** How long an answer may take before its parcel is suspected of being lost. */
+    private static final Duration OVERDUE_AFTER = Duration.ofSeconds(1);
 
-    private static final int MAX_DOUBLINGS = 2;
+    private static final Duration WATCH_EVERY = Duration.ofMillis(100);
     private static final Duration RESEND_AFTER = Duration.ofMillis(50);
 
     /** How long a parcel is resent once the other brokers have confirmed it, and while they have not. */
@@ -33,7 +34,11 @@ final class BrokerLink {
     private static final class Delivery {
         final Parcel parcel;
         final long queuedNs;
-        int sends;
+        /** The number of its latest sending on this link; 0 before the first. */
+        long sending;
+
+        long sentNs;
+        long confirmedNs;
         AppendBlocks.@Nullable Synced answer;
 
         Delivery(Parcel parcel, long queuedNs) {
@@ -53,8 +58,17 @@ final class BrokerLink {
     private final Set<QuorumAppender> appenders = new LinkedHashSet<>();
     private final Deque<Delivery> uncounted = new ArrayDeque<>();
     private final Deque<Delivery> unsent = new ArrayDeque<>();
+    /** The end of {@link #uncounted} that the other brokers have not confirmed either. The rest is this one's lag. */
+    private final Deque<Delivery> awaited = new ArrayDeque<>();
+
+    private long lagBytes;
     private long backlogBytes;
     private long flyingBytes;
+    private long sendings;
+    private long newestAnswered;
+    private long answeredNs = Long.MIN_VALUE;
+    private long quietSinceNs;
+    private boolean watching;
     private String lastTrouble = "it is slow";
     private boolean cut;
 
@@ -63,6 +77,7 @@ final class BrokerLink {
         this.holder = holder;
         this.maxBacklogBytes = maxBacklogBytes;
         this.onCut = onCut;
+        this.quietSinceNs = peers.loop().nowNs();
     }
 
     void attach(QuorumAppender appender) {
@@ -73,29 +88,68 @@ final class BrokerLink {
         appenders.remove(appender);
     }
 
+    long answeredNs() {
+        return answeredNs;
+    }
+
     void offer(Parcel parcel) {
         if (!cut) {
             Delivery delivery = new Delivery(parcel, peers.loop().nowNs());
             uncounted.add(delivery);
+            awaited.add(delivery);
             unsent.add(delivery);
             backlogBytes += delivery.bytes();
             fillWindow();
+            keepWatching();
         }
     }
 
-    /** Cuts the link if its backlog is too large or too old. */
+    private void keepWatching() {
+        if (!watching && !uncounted.isEmpty()) {
+            watching = true;
+            // Answers that are only a little out of order get this long to arrive.
+            long overtakenBelow = newestAnswered;
+            peers.loop().schedule(WATCH_EVERY, () -> {
+                watching = false;
+                checkBacklog();
+                resendWhatIsLost(overtakenBelow);
+                keepWatching();
+            });
+        }
+    }
+
+    /**
+     * A parcel that is merely queued must not be sent again, or an overloaded broker spends its time on copies. So one
+     * counts as lost only when a later one has been answered. If none is, the oldest goes again, to draw such an answer.
+     */
+    private void resendWhatIsLost(long overtakenBelow) {
+        Loop loop = peers.loop();
+        for (Delivery delivery : uncounted) {
+            if (delivery.sending > 0
+                    && delivery.answer == null
+                    && loop.hasElapsed(delivery.sentNs, OVERDUE_AFTER)
+                    && (delivery.sending < overtakenBelow || loop.hasElapsed(quietSinceNs, OVERDUE_AFTER))) {
+                quietSinceNs = loop.nowNs();
+                send(delivery);
+            }
+        }
+    }
+
+    /** Cuts the link if it lags far behind the other brokers, or if all are much further behind this node. */
     void checkBacklog() {
+        Loop loop = peers.loop();
+        while (!awaited.isEmpty() && awaited.element().parcel.isConfirmed()) {
+            awaited.element().confirmedNs = loop.nowNs();
+            lagBytes += awaited.remove().bytes();
+        }
         Delivery oldest = uncounted.peek();
         if (oldest != null
-                && exceeds(oldest, maxBacklogBytes, PATIENCE)
-                && (exceeds(oldest, BACKLOG_FACTOR_WHEN_AWAITED * maxBacklogBytes, PATIENCE_WHEN_AWAITED)
-                        || oldest.parcel.isConfirmed())) {
+                && (lagBytes > maxBacklogBytes
+                        || (!oldest.equals(awaited.peek()) && loop.hasElapsed(oldest.confirmedNs, PATIENCE))
+                        || backlogBytes > BACKLOG_FACTOR_WHEN_AWAITED * maxBacklogBytes
+                        || loop.hasElapsed(oldest.queuedNs, PATIENCE_WHEN_AWAITED))) {
             cut(Failure.retryable(holder.name() + " fell behind: " + lastTrouble));
         }
-    }
-
-    private boolean exceeds(Delivery oldest, long bytes, Duration age) {
-        return backlogBytes > bytes || peers.loop().hasElapsed(oldest.queuedNs, age);
     }
 
     private void fillWindow() {
@@ -106,30 +160,48 @@ final class BrokerLink {
     }
 
     private void send(Delivery delivery) {
-        if (cut) {
-            return;
-        }
-        Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << Math.min(delivery.sends++, MAX_DOUBLINGS));
+        long sending = ++sendings;
+        delivery.sending = sending;
+        delivery.sentNs = peers.loop().nowNs();
         AppendBlocks request =
                 new AppendBlocks(holder.incarnation(), delivery.parcel.blocks(), delivery.parcel.closed());
         peers.loop()
-                .when(peers.call(holder.name(), request, timeout), answer -> answered(delivery, answer), failure -> {
-                    lastTrouble = failure.getMessage();
-                    if (failure.isPassing()) {
-                        peers.loop().schedule(RESEND_AFTER, () -> send(delivery));
-                        checkBacklog();
-                    } else {
-                        cut(Failure.retryable(lastTrouble));
-                    }
-                });
+                .when(
+                        peers.call(holder.name(), request, PATIENCE_WHEN_AWAITED),
+                        answer -> answered(delivery, sending, answer),
+                        failure -> failed(delivery, sending, failure));
     }
 
-    private void answered(Delivery delivery, AppendBlocks.Synced answer) {
+    private void failed(Delivery delivery, long sending, Failure failure) {
+        lastTrouble = failure.getMessage();
+        if (!failure.isPassing()) {
+            cut(Failure.retryable(lastTrouble));
+            return;
+        }
+        peers.loop().schedule(RESEND_AFTER, () -> {
+            if (!cut && delivery.answer == null && delivery.sending == sending) {
+                send(delivery);
+            }
+        });
+    }
+
+    private void answered(Delivery delivery, long sending, AppendBlocks.Synced answer) {
+        newestAnswered = Math.max(newestAnswered, sending);
+        answeredNs = peers.loop().nowNs();
+        quietSinceNs = answeredNs;
+        if (delivery.answer != null) {
+            return;
+        }
         delivery.answer = answer;
         flyingBytes -= delivery.bytes();
         for (Delivery next = uncounted.peek(); next != null && next.answer != null; next = uncounted.peek()) {
             uncounted.remove();
             backlogBytes -= next.bytes();
+            if (next.equals(awaited.peek())) {
+                awaited.remove();
+            } else {
+                lagBytes -= next.bytes();
+            }
             List<SegmentId> sealed = next.answer.sealed();
             for (Parcel.Mark mark : next.parcel.marks()) {
                 QuorumAppender appender = mark.appender();
@@ -148,6 +220,7 @@ final class BrokerLink {
         if (!cut) {
             cut = true;
             uncounted.clear();
+            awaited.clear();
             unsent.clear();
             onCut.accept(cause);
             List.copyOf(appenders).forEach(appender -> appender.lose(this, cause));

@@ -9,16 +9,13 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.GrowingTimeout;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** One segment on its three brokers. */
-record BrokerLoglet(Peers peers, GrowingTimeout sealTimeout, Outbox outbox, SegmentId segment, Placement placement)
-        implements Loglet {
+record BrokerLoglet(Peers peers, Outbox outbox, SegmentId segment, Placement placement) implements Loglet {
     /** Before copying blocks, the third broker gets this long to say that it has them already. */
     private static final Duration THIRD_ANSWER_GRACE = Duration.ofMillis(20);
 
@@ -28,15 +25,8 @@ record BrokerLoglet(Peers peers, GrowingTimeout sealTimeout, Outbox outbox, Segm
     }
 
     @Override
-    public CompletableFuture<Done> seal() {
-        return new Poll(peers, sealTimeout, segment, placement)
-                .until(Evidence::isSealed)
-                .thenApply(evidence -> Done.DONE);
-    }
-
-    @Override
     public CompletableFuture<Long> findTail() {
-        Poll poll = new Poll(peers, sealTimeout, segment, placement);
+        Poll poll = new Poll(peers, segment, placement);
         Predicate<Evidence> conclusive = evidence -> evidence.isDead() || evidence.provesTail();
         return poll.until(conclusive)
                 .thenCompose(first -> first.needsRepair() && first.answers().size() < Placements.COPIES

@@ -1,11 +1,11 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.GrowingTimeout;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,14 +23,14 @@ final class Poll {
     private final List<String> excuses = new ArrayList<>();
     private Runnable onProgress = () -> {};
 
-    Poll(Peers peers, GrowingTimeout timeout, SegmentId segment, Placement placement) {
+    Poll(Peers peers, SegmentId segment, Placement placement) {
         this.peers = peers;
         this.segment = segment;
         this.holders = placement.holders();
         for (Holder holder : holders) {
             peers.loop()
                     .when(
-                            timeout.call(allowed -> peers.call(holder.name(), new SealSegment(segment), allowed)),
+                            peers.call(holder.name(), new SealSegment(segment), Loglet.SEAL_TIMEOUT),
                             answer -> {
                                 answers.put(holder, answer);
                                 onProgress.run();

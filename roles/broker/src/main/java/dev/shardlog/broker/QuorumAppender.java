@@ -54,6 +54,20 @@ final class QuorumAppender implements Loglet.Appender {
     }
 
     @Override
+    public long headwayNs() {
+        return median(answeredNs(links[0]), answeredNs(links[1]), answeredNs(links[2]));
+    }
+
+    private static long answeredNs(@Nullable BrokerLink link) {
+        return link == null ? Long.MIN_VALUE : link.answeredNs();
+    }
+
+    /** What two of the three have reached. */
+    private static long median(long first, long second, long third) {
+        return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
+    }
+
+    @Override
     public void close() {
         if (!closed) {
             requestFlush();
@@ -90,7 +104,7 @@ final class QuorumAppender implements Loglet.Appender {
         int index = indexOf(link);
         if (index >= 0 && !silent) {
             tails[index] = tail;
-            long median = Math.max(Math.min(tails[0], tails[1]), Math.min(Math.max(tails[0], tails[1]), tails[2]));
+            long median = median(tails[0], tails[1], tails[2]);
             if (median > durable) {
                 durable = median;
                 listener.durable(median);

@@ -41,10 +41,8 @@ class BrokerSealTest {
     @Tag("trap-1")
     void aBrokerThatDeniedABlockNeverConfirmsItLater() {
         Wires.Rule late = scene.appendExceptTo(writer, "AC");
-        Wires.Rule lostSeal = scene.wires.drop(between("S", "C"));
-        scene.world.await(scene.loglet("S", SEGMENT).seal());
-        assertThat(lostSeal.hits()).isPositive();
-        lostSeal.lift();
+        scene.holding("A", SEGMENT);
+        scene.holding("B", SEGMENT);
         scene.wires.drop(between("S", "B"));
         assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail())).isEqualTo(3);
 

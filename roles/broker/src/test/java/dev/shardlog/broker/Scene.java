@@ -126,8 +126,7 @@ final class Scene {
     }
 
     CompletableFuture<Long> startRecovery(String node, SegmentId id) {
-        Loglet loglet = loglet(node, id);
-        return persist(node, loglet::seal).thenCompose(done -> persist(node, loglet::findTail));
+        return persist(node, loglet(node, id)::findTail);
     }
 
     long recover(String node) {

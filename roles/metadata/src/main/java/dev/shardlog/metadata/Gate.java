@@ -1,9 +1,9 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.runtime.GrowingTimeout;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -69,6 +69,7 @@ final class Gate {
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
     /** The image may be large. */
     private final GrowingTimeout handOverTimeout;
+
     private Address source;
     private boolean copying;
     private boolean barrierFailed;

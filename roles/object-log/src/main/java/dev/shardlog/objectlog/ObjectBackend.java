@@ -12,9 +12,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Messages.ReadUploads;
 import dev.shardlog.objectlog.Messages.SealUploads;
 import dev.shardlog.objectlog.Messages.Tail;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -35,14 +33,12 @@ public final class ObjectBackend implements Backend {
     private final Loop loop;
     private final Network network;
     private final Registry registry;
-    private final GrowingTimeout sealTimeout;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
     public ObjectBackend(Loop loop, Network network, Registry registry) {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
-        this.sealTimeout = new GrowingTimeout(loop, Duration.ofSeconds(1), Duration.ofSeconds(16));
         loop.every(Reachability.TICK, this::tick);
     }
 
@@ -109,18 +105,15 @@ public final class ObjectBackend implements Backend {
         }
 
         @Override
-        public CompletableFuture<Done> seal() {
-            return sealedTail().thenApply(tail -> Done.DONE);
-        }
-
-        @Override
         public CompletableFuture<Long> findTail() {
-            return sealedTail().thenApply(tail -> {
-                if (tail.equals(Tail.DEAD)) {
-                    throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
-                }
-                return tail.offset();
-            });
+            SealUploads request = new SealUploads(holder.incarnation(), segment);
+            return ask(request, ServiceLink::isUsable, SEAL_TIMEOUT, SERVICES_TRIED)
+                    .thenApply(tail -> {
+                        if (tail.equals(Tail.DEAD)) {
+                            throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
+                        }
+                        return tail.offset();
+                    });
         }
 
         @Override
@@ -128,11 +121,6 @@ public final class ObjectBackend implements Backend {
             ReadUploads request = new ReadUploads(holder.incarnation(), segment, offset, limit, maxBytes);
             return ask(request, ServiceLink::isWell, STORE_TIMEOUT, SERVICES_TRIED)
                     .thenApply(answer -> Block.split(answer.joined()));
-        }
-
-        private CompletableFuture<Tail> sealedTail() {
-            return sealTimeout.call(allowed -> ask(
-                    new SealUploads(holder.incarnation(), segment), ServiceLink::isUsable, allowed, SERVICES_TRIED));
         }
 
         /** Turns to another service only once this one fails {@code fit}, since a seal there fences the holder. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
@@ -77,7 +76,7 @@ class FencingTest {
         SimBucket.Rule fence =
                 scene.bucket.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("fences/"));
         scene.registry.cutOff("log-0");
-        CompletableFuture<Done> sealed = scene.loglet(appender).seal();
+        CompletableFuture<Long> sealed = scene.loglet(appender).findTail();
         scene.until(
                 "one fence is stored",
                 () -> fence.hits() > 0
@@ -210,7 +209,7 @@ class FencingTest {
                         && (message.request() instanceof Messages.UploadBlocks
                                 || message.request() instanceof Messages.SealUploads));
         appender.appendBlocks(1);
-        scene.otherNode.detach(scene.loglet(appender).seal());
+        scene.otherNode.detach(scene.loglet(appender).findTail());
         scene.pass(10);
         scene.end(appender);
         scene.pass(1000);

@@ -156,8 +156,7 @@ class RandomRunTest {
                 return;
             }
             Loglet loglet = scene.loglet(appender);
-            CompletableFuture<Long> found = scene.persist(loglet::seal)
-                    .thenCompose(done -> scene.persist(loglet::findTail))
+            CompletableFuture<Long> found = scene.persist(loglet::findTail)
                     .thenCompose(tail -> scene.otherNode
                             .sleep(Duration.ofMillis(random.nextInt(1000)))
                             .thenApply(done -> tail));

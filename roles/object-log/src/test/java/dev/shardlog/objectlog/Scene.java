@@ -100,9 +100,7 @@ final class Scene {
     }
 
     long sealAndFindTail(TestAppender appender) {
-        Loglet loglet = loglet(appender);
-        world.await(persist(loglet::seal));
-        return world.await(persist(loglet::findTail));
+        return world.await(persist(loglet(appender)::findTail));
     }
 
     <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {

@@ -58,7 +58,7 @@ final class Fallback {
         return verdict == null ? Standing.TRUSTED : verdict.standing;
     }
 
-    /** A shard has had nothing confirmed by this backend for {@link #SILENT_AFTER}. */
+    /** A shard has waited for this backend, which has made no headway, for {@link #SILENT_AFTER}. */
     void stalled(String backend) {
         Verdict verdict = verdicts.computeIfAbsent(backend, unjudged -> new Verdict());
         if (verdict.standing == Standing.TRUSTED) {

@@ -9,18 +9,29 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Commits the links and checkpoints of all of a writer's shards together, and repeats until the chains show them. */
 final class Linker {
+    /** Links gather while a commit is under way, but one that is slow holds up those behind it no longer than this. */
+    private static final Duration PATIENCE = Duration.ofMillis(100);
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     private final Loop loop;
     private final Metadata metadata;
     private final OwnedShards shards;
     private final Trigger commit;
-    private boolean committing;
+    /** What is in a commit that has not ended. */
+    private final Set<SegmentId> linking = new HashSet<>();
+
+    private final Set<SegmentId> recording = new HashSet<>();
+    /** The newest commit, while the next has to wait for it. */
+    private Command.@Nullable Extend awaited;
 
     Linker(Loop loop, Metadata metadata, OwnedShards shards) {
         this.loop = loop;
@@ -30,33 +41,49 @@ final class Linker {
     }
 
     void request() {
-        if (!committing) {
+        if (awaited == null) {
             commit.request();
         }
     }
 
     private void commit() {
+        if (awaited != null) {
+            return;
+        }
         List<Link> links = new ArrayList<>();
         List<SegmentId> checkpointed = new ArrayList<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.log();
             if (log != null) {
-                Optional.ofNullable(log.proposal()).ifPresent(links::add);
-                Optional.ofNullable(log.newCheckpoint()).ifPresent(checkpointed::add);
+                Optional.ofNullable(log.proposal())
+                        .filter(link -> linking.add(link.next().id()))
+                        .ifPresent(links::add);
+                Optional.ofNullable(log.newCheckpoint()).filter(recording::add).ifPresent(checkpointed::add);
             }
         }
-        if (committing || (links.isEmpty() && checkpointed.isEmpty())) {
+        if (links.isEmpty() && checkpointed.isEmpty()) {
             return;
         }
-        committing = true;
+        Command.Extend extend = new Command.Extend(links, checkpointed);
+        awaited = extend;
+        loop.schedule(PATIENCE, () -> stopAwaiting(extend));
         loop.when(
-                metadata.commit(new Command.Extend(links, checkpointed)),
-                state -> resume(),
-                unknown -> loop.schedule(RETRY_PAUSE, this::resume));
+                metadata.commit(extend),
+                state -> ended(extend),
+                unknown -> loop.schedule(RETRY_PAUSE, () -> ended(extend)));
     }
 
-    private void resume() {
-        committing = false;
-        commit.request();
+    private void ended(Command.Extend extend) {
+        extend.links().forEach(link -> linking.remove(link.next().id()));
+        extend.checkpointed().forEach(recording::remove);
+        stopAwaiting(extend);
+        request();
+    }
+
+    private void stopAwaiting(Command.Extend extend) {
+        if (extend.equals(awaited)) {
+            awaited = null;
+            request();
+        }
     }
 }

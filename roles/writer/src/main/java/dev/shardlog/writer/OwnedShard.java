@@ -26,10 +26,11 @@ final class OwnedShard {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
-    private String waitingFor = "its takeover";
+    private String waitingFor = "its last backend to seal it and give back its tail";
     private boolean closed;
     private String watchedBackend = "";
     private long watchedTail;
+    private long headwayNs = Long.MIN_VALUE;
     private int stalledTicks;
 
     OwnedShard(int number, int epoch, Meter meter) {
@@ -93,14 +94,19 @@ final class OwnedShard {
 
     /**
      * Call once a tick with the backend that the shard is waiting for, or the empty string. Returns for how many ticks that
-     * one has confirmed nothing. Counting ticks, not time, keeps this process's own pauses from being blamed on it.
+     * one has made no headway, with this shard or with those queued before it. Counting ticks, not time, keeps this
+     * process's own pauses from being blamed on it.
      */
     int watch(String backend) {
         long tail = log == null ? 0 : log.tail();
+        long latestNs = log != null && log.isWritable() ? log.headwayNs() : Long.MIN_VALUE;
         stalledTicks =
-                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail ? stalledTicks + 1 : 0;
+                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail && latestNs <= headwayNs
+                        ? stalledTicks + 1
+                        : 0;
         watchedBackend = backend;
         watchedTail = tail;
+        headwayNs = Math.max(headwayNs, latestNs);
         return stalledTicks;
     }
 

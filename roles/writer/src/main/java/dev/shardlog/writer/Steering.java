@@ -24,6 +24,11 @@ final class Steering {
     /** Keeps a backend that breaks every new segment from filling the chain with empty ones. */
     private static final Duration MIN_AGE_WHEN_BROKEN = Duration.ofMillis(200);
 
+    /** A roll sends each write twice for as long as the backend lags, so one that is only due to age is then put off. */
+    private static final Duration LONG_LAG = Duration.ofMillis(400);
+
+    private static final Duration ROLL_PUT_OFF = Duration.ofSeconds(30);
+
     private final Loop loop;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
@@ -87,6 +92,9 @@ final class Steering {
                 tuning.minSegmentAge().toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
+        if (log.lag().compareTo(LONG_LAG) > 0) {
+            ageMillis += ROLL_PUT_OFF.toMillis();
+        }
         return log.tail() > log.segment().start()
                 && (log.segmentBytes() >= tuning.segmentBytes()
                         || log.isSegmentFull()

@@ -146,7 +146,7 @@ public final class Writer {
             return;
         }
         Chain chain = metadata.state().shard(owned.number).chain();
-        loop.when(new Takeover(chain, chains, tuning.log()).run(), found -> resume(owned, found), failure -> {
+        loop.when(new Takeover(loop, chain, chains, tuning.log()).run(), found -> resume(owned, found), failure -> {
             LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
             owned.waitFor(failure.getMessage());
             loop.schedule(TICK, () -> takeOver(owned));

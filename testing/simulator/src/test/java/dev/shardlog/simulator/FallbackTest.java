@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Preflight;
@@ -14,7 +15,12 @@ import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -53,6 +59,34 @@ class FallbackTest {
         assertThat(scene.open(0).backend()).as("during the hold-down").isNotEqualTo(backend);
         scene.awaitSettled(backend);
         assertThat(scene.verify()).isEqualTo(100);
+    }
+
+    /** The brokers take 25 parcels a second, a quarter of what is offered, and serve all that is sent to them in turn. */
+    @Test
+    void brokersThatAreOverloadedAreNotLeftAndGetNothingTwice() {
+        Scene scene = new Scene(1, new SimCluster.Shape(16, 3, 1, 1, 3, 1), BROKERS);
+        Map<String, Long> busyUntilNs = new HashMap<>();
+        List<Duration> delays = new ArrayList<>();
+        List<String> parcels = new ArrayList<>();
+        scene.world.wires().setExtraDelay(message -> {
+            if (message.answer() || !(message.request() instanceof AppendBlocks append)) {
+                return Duration.ZERO;
+            }
+            parcels.add(message.to() + Arrays.toString(append.blocks()) + append.closed());
+            long startNs = Math.max(scene.world.nowNs(), busyUntilNs.getOrDefault(message.to(), Long.MIN_VALUE));
+            long doneNs = startNs + Duration.ofMillis(40).toNanos();
+            busyUntilNs.put(message.to(), doneNs);
+            delays.add(Duration.ofNanos(doneNs - scene.world.nowNs()));
+            return delays.getLast();
+        });
+        scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
+        scene.runMillis(15_000);
+
+        assertThat(Collections.max(delays)).as("the queue outlasts a silence").isGreaterThan(Duration.ofSeconds(2));
+        assertThat(scene.cluster.condition("writer-1").figures()).containsEntry("fallbacks", 0L);
+        assertThat(parcels.size()).isEqualTo(Set.copyOf(parcels).size());
+        scene.world.wires().setExtraDelay(message -> Duration.ZERO);
+        assertThat(scene.verify()).isPositive();
     }
 
     @Test

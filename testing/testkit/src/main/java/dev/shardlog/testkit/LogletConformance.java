@@ -92,9 +92,7 @@ public abstract class LogletConformance {
         }
 
         long sealAndFindTail(SegmentId id) {
-            Loglet loglet = loglet(id);
-            persist(loglet::seal);
-            return persist(loglet::findTail);
+            return persist(loglet(id)::findTail);
         }
 
         List<Block> read(SegmentId id, long offset, long limit, int maxBytes) {

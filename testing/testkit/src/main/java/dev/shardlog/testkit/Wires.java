@@ -1,17 +1,17 @@
 package dev.shardlog.testkit;
 
-import java.util.function.Function;
-import java.time.Duration;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
 import java.lang.reflect.Type;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** What lies between the nodes. It delays every message, and can lose, double, reorder and hold them. */
