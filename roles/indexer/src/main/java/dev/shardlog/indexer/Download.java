@@ -1,6 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.indexer.files.CheckedFolder;
 import dev.shardlog.indexer.store.IndexFiles;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class Download {
     private final Bucket bucket;
     private final Worker lane;
-    private final Directory folder;
+    private final CheckedFolder folder;
     private final Deque<Manifest.Entry> missing = new ArrayDeque<>();
     private @Nullable IndexOutput out;
 
-    Download(Bucket bucket, Worker lane, Directory folder) {
+    Download(Bucket bucket, Worker lane, CheckedFolder folder) {
         this.bucket = bucket;
         this.lane = lane;
         this.folder = folder;

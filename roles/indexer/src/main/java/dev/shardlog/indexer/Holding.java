@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.indexer.files.CheckedFolder;
 import dev.shardlog.indexer.store.IndexFiles;
 import dev.shardlog.indexer.store.Store;
 import dev.shardlog.runtime.Done;
@@ -68,15 +69,16 @@ final class Holding {
 
     private void open(boolean tryLocal) {
         if (!held) {
-            around.loop().detach(onFiles(this::deleteFiles).whenComplete((done, error) -> idle = true));
+            around.loop().detach(onFiles(() -> deleteFiles(folder())).whenComplete((done, error) -> idle = true));
             return;
         }
         // The sync also brings the type of every field that the files can hold.
         CompletableFuture<Opened> opened = around.metadata()
                 .sync()
-                .thenCompose(state -> onFiles(() -> tryLocal && verifies(state))
-                        .thenCompose(usable -> usable ? Done.now() : rebuild(state))
-                        .thenCompose(ready -> onFiles(() -> openStore(state))));
+                .thenCompose(state -> onFiles(() -> new CheckedFolder(folder(), around.pages()))
+                        .thenCompose(files -> onFiles(() -> tryLocal && verifies(files, state))
+                                .thenCompose(usable -> usable ? Done.now() : rebuild(files, state))
+                                .thenCompose(ready -> onFiles(() -> openStore(files, state)))));
         around.loop()
                 .when(
                         opened,
@@ -97,8 +99,7 @@ final class Holding {
                         });
     }
 
-    private boolean verifies(ClusterState state) throws IOException {
-        Directory files = folder();
+    private boolean verifies(CheckedFolder files, ClusterState state) {
         try {
             Store.verify(files, state.settings().id(), partition);
             return true;
@@ -110,36 +111,34 @@ final class Holding {
         }
     }
 
-    private CompletableFuture<Done> rebuild(ClusterState state) {
+    private CompletableFuture<Done> rebuild(CheckedFolder files, ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
         if (snapshot == null) {
             // With no snapshot, no indexer has let cleanup pass position 0.
-            return onFiles(this::deleteFiles);
+            return onFiles(() -> deleteFiles(files));
         }
         opening = "downloading its snapshot";
-        return onFiles(this::folder)
-                .thenCompose(files -> new Download(around.bucket(), this::onFiles, files).run(snapshot))
-                .exceptionally(error -> {
-                    Failure failure = Failure.of(error);
-                    if (failure.kind() == Failure.Kind.GONE && !snapshot.damaged()) {
-                        // This conflicts, as it should, if the snapshot has merely been replaced.
-                        around.loop()
-                                .detach(around.metadata()
-                                        .commit(snapshot.asDamaged()
-                                                .replacing(partition, Snapshot.versionOf(state, partition))));
-                    }
-                    throw failure;
-                });
+        return new Download(around.bucket(), this::onFiles, files).run(snapshot).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() == Failure.Kind.GONE && !snapshot.damaged()) {
+                // This conflicts, as it should, if the snapshot has merely been replaced.
+                around.loop()
+                        .detach(around.metadata()
+                                .commit(snapshot.asDamaged()
+                                        .replacing(partition, Snapshot.versionOf(state, partition))));
+            }
+            throw failure;
+        });
     }
 
-    private Done deleteFiles() throws IOException {
-        IndexFiles.keepOnly(folder(), Set.of());
+    private static Done deleteFiles(Directory files) throws IOException {
+        IndexFiles.keepOnly(files, Set.of());
         return Done.DONE;
     }
 
-    private Opened openStore(ClusterState state) throws IOException {
+    private Opened openStore(CheckedFolder files, ClusterState state) throws IOException {
         Store store = new Store(
-                folder(), state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
+                files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
         return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes));
     }
 

@@ -7,7 +7,7 @@ import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
-import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NIOFSDirectory;
 import org.slf4j.LoggerFactory;
 
 /** Where an indexer keeps Lucene's files. */
@@ -22,7 +22,7 @@ public interface IndexFolders {
         return new IndexFolders() {
             @Override
             public Directory open(int partition) throws IOException {
-                return new FilterDirectory(new MMapDirectory(root.resolve("partition-" + partition))) {
+                return new FilterDirectory(new NIOFSDirectory(root.resolve("partition-" + partition))) {
                     @Override
                     public void sync(Collection<String> names) {}
 

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.indexer.files.PageCache;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -50,7 +51,16 @@ public final class Indexer {
             IndexFolders folders,
             IndexerTuning tuning) {
         this.around = new Surroundings(
-                presence.name(), loop, metadata, log, bucket, folders, tuning, new Mappings(), loop.worker("chores"));
+                presence.name(),
+                loop,
+                metadata,
+                log,
+                bucket,
+                folders,
+                new PageCache(tuning.cacheBytes()),
+                tuning,
+                new Mappings(),
+                loop.worker("chores"));
         this.presence = presence;
         this.searches = new Searches(loop, tuning.searchLanes());
         network.serve(

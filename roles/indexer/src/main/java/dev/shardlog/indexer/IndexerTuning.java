@@ -8,11 +8,16 @@ import java.time.Duration;
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
  * @param bufferBytes the budget for each of: pages not yet applied, changed documents, documents being indexed, and
  *     Lucene's buffers
+ * @param cacheBytes the budget for checked pages of Lucene's files
  * @param packBytes the size of a snapshot's objects
  */
-public record IndexerTuning(Duration refreshPeriod, long bufferBytes, int searchLanes, int packBytes) {
+public record IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
     public static IndexerTuning forMachine(long heapBytes, int cores) {
         return new IndexerTuning(
-                Duration.ofMillis(600), Math.min(heapBytes / 12, 256 << 20), Math.clamp(cores / 2, 2, 16), 8 << 20);
+                Duration.ofMillis(600),
+                Math.min(heapBytes / 12, 256 << 20),
+                heapBytes / 4,
+                Math.clamp(cores / 2, 2, 16),
+                8 << 20);
     }
 }

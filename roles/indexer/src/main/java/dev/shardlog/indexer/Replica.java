@@ -193,7 +193,7 @@ final class Replica {
                 searchable = batch.positions();
                 tick();
                 step(lanes.apply(), applier::forgetIndexed, previous -> {
-                    // This unmaps and deletes files, which gets should not wait for.
+                    // This closes and deletes files, which gets should not wait for.
                     loop.detach(run(lanes.index(), done(() -> Store.release(previous))));
                     refreshing = false;
                     refresh();
@@ -304,7 +304,7 @@ final class Replica {
         return failedWrites;
     }
 
-    /** Completes when nothing uses the folder any more, except to read. */
+    /** Completes when nothing uses the folder any more. */
     CompletableFuture<Done> close() {
         closed = true;
         feeds.close();
@@ -343,33 +343,44 @@ final class Replica {
     /** Runs a task on these replicas' files. Trouble with the files ends the replicas, not the node. */
     static <T> CompletableFuture<T> guard(Worker lane, List<Replica> replicas, Callable<T> task) {
         return lane.run(() -> {
+            T result;
             try {
-                return blamingFiles(replicas, task);
-            } catch (IOException | UncheckedIOException | IllegalStateException trouble) {
+                result = task.call();
+            } catch (IOException | RuntimeException trouble) {
+                replicas.forEach(Replica::requireUndamaged);
                 boolean down = replicas.stream().anyMatch(replica -> replica.store.isDown());
-                if (trouble instanceof IllegalStateException && !(trouble instanceof AlreadyClosedException) && !down) {
+                boolean ofFiles = trouble instanceof IOException
+                        || trouble instanceof UncheckedIOException
+                        || trouble instanceof AlreadyClosedException
+                        || (trouble instanceof IllegalStateException && down);
+                if (!ofFiles) {
                     throw trouble;
                 }
                 if (!(down && replicas.size() > 1)) {
-                    replicas.forEach(replica -> replica.loop.execute(() -> replica.end(trouble.toString(), false)));
+                    replicas.forEach(replica -> replica.endSoon(trouble));
                 }
-                throw Failure.retryable("the index files are unusable: " + trouble);
+                throw unusable(trouble);
             }
+            // An earlier task's failed read may have left a reader that this one used in a wrong state.
+            replicas.forEach(Replica::requireUndamaged);
+            return result;
         });
     }
 
-    /** Lucene can throw anything at all on reading damaged bytes, so that is ruled out before a bug is assumed. */
-    private static <T> T blamingFiles(List<Replica> replicas, Callable<T> task) throws Exception {
-        try {
-            return task.call();
-        } catch (Failure | AlreadyClosedException expected) {
-            throw expected;
-        } catch (RuntimeException | AssertionError unexpected) {
-            for (Replica replica : replicas) {
-                Scrubber.checkAll(replica.store);
-            }
-            throw unexpected;
+    private void requireUndamaged() {
+        IOException damage = store.folder().damage();
+        if (damage != null) {
+            endSoon(damage);
+            throw unusable(damage);
         }
+    }
+
+    private void endSoon(Exception trouble) {
+        loop.execute(() -> end(trouble.toString(), false));
+    }
+
+    private static Failure unusable(Exception trouble) {
+        return Failure.retryable("the index files are unusable: " + trouble);
     }
 
     private interface Action {

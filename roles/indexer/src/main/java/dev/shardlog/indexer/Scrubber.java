@@ -12,8 +12,8 @@ import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.search.IndexSearcher;
 
 /**
- * Checks a replica's segments against their checksums, one after another, for as long as it is open. Lucene does that
- * only when it merges, and a large segment may never be merged. Damage ends the replica, which is then rebuilt.
+ * Checks a replica's segments against their checksums, one after another, for as long as it is open. So damage to bytes
+ * that are cached, or that nothing reads, is mended while other copies are sound. It ends the replica, which is rebuilt.
  */
 final class Scrubber {
     private static final long BYTES_PER_MILLISECOND = 2 << 10;
@@ -36,18 +36,6 @@ final class Scrubber {
         restAfter(0);
     }
 
-    /** Throws if any segment of the newest view is damaged. */
-    static void checkAll(Store store) throws IOException {
-        IndexSearcher view = store.acquire();
-        try {
-            for (LeafReaderContext leaf : view.getLeafContexts()) {
-                leaf.reader().checkIntegrity();
-            }
-        } finally {
-            Store.release(view);
-        }
-    }
-
     private void restAfter(long bytes) {
         loop.schedule(
                 LEAST_PAUSE.plusMillis(bytes / BYTES_PER_MILLISECOND),
@@ -65,7 +53,9 @@ final class Scrubber {
             for (String name = unchecked.poll(); name != null; name = unchecked.poll()) {
                 for (LeafReaderContext leaf : view.getLeafContexts()) {
                     if (segmentOf(leaf).getSegmentName().equals(name)) {
-                        leaf.reader().checkIntegrity();
+                        for (String file : segmentOf(leaf).getSegmentInfo().files()) {
+                            replica.store().folder().verify(file);
+                        }
                         return segmentOf(leaf).getSegmentInfo().sizeInBytes();
                     }
                 }

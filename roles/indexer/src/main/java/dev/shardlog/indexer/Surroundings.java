@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.indexer.files.PageCache;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import dev.shardlog.search.mapping.Mappings;
@@ -18,6 +19,7 @@ record Surroundings(
         LogSource log,
         Bucket bucket,
         IndexFolders folders,
+        PageCache pages,
         IndexerTuning tuning,
         Mappings mappings,
         Worker chores) {}

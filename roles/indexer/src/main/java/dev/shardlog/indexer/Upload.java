@@ -68,10 +68,7 @@ final class Upload {
         return checkReused().thenCompose(sound -> sendFrom(0));
     }
 
-    /**
-     * The new files were made by looking documents up in the old ones. Damage there could have hidden a document from a
-     * write, and the result would have a sound checksum.
-     */
+    /** A replica whose disk has begun to fail is rebuilt before it is trusted with a snapshot. */
     private CompletableFuture<Done> checkReused() {
         IndexFiles.Identity file = reused.poll();
         return file == null

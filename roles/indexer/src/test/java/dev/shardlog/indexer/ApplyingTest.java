@@ -20,7 +20,8 @@ class ApplyingTest {
     void documentsFollowTheModelWhateverTheTimingOfRefreshes(long seed) {
         Rig rig = new Rig(seed, 5, 3);
         // Even seeds have so little memory that applying keeps stopping for a refresh.
-        rig.tuning = new IndexerTuning(Duration.ofMillis(100 * seed), seed % 2 == 0 ? 8_000 : 1 << 20, 1, 4096);
+        rig.tuning =
+                new IndexerTuning(Duration.ofMillis(100 * seed), seed % 2 == 0 ? 8_000 : 1 << 20, 1 << 20, 1, 4096);
         rig.startAll().create("shop", Model.PROPERTIES);
         RandomGenerator random = rig.world.random();
         for (int round = 0; round < 60; round++) {

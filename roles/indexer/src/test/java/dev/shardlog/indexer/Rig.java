@@ -58,7 +58,7 @@ final class Rig {
     final IndexClient indexes;
     final Set<Integer> unwritable = new HashSet<>();
     ClusterState state;
-    IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 2, 4096);
+    IndexerTuning tuning = new IndexerTuning(Duration.ofMillis(500), 1 << 20, 20_000, 2, 4096);
     long nowMicros;
     int conflicts;
     int goneReads;

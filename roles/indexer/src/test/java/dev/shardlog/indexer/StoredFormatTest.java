@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Wire;
+import dev.shardlog.search.Partition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot and a mapping that format 1 wrote must stay readable, and must take further writes. */
@@ -27,6 +30,30 @@ class StoredFormatTest {
 
     @Test
     void aStoredSnapshotStillOpens() throws IOException {
+        assertHoldsTheWrites(withFixture().startAll());
+    }
+
+    @Test
+    void aLocalFolderStillOpensWithoutTheStore() throws IOException {
+        Rig rig = withFixture();
+        Map<String, byte[]> objects = rig.bucket.objects();
+        String manifest =
+                Snapshot.of(rig.state, Partition.all(rig.state).getFirst()).manifest();
+        MemoryFolders disk = new MemoryFolders();
+        for (Manifest.Entry entry : Manifest.decode(objects.get(manifest)).files()) {
+            try (IndexOutput out = disk.open(0).createOutput(entry.file().name(), IOContext.DEFAULT)) {
+                for (int at = 0; at < entry.file().length(); at++) {
+                    out.writeByte(objects.get(entry.packAt(at))[(int) (entry.offset() + at) % entry.packBytes()]);
+                }
+            }
+        }
+        objects.clear();
+        rig.restart("indexer-1", disk);
+        rig.awaitReady();
+        assertHoldsTheWrites(rig);
+    }
+
+    private static Rig withFixture() throws IOException {
         Fixture fixture;
         try (InputStream in = StoredFormatTest.class.getResourceAsStream("/snapshot-format-1.cbor")) {
             fixture = Wire.decode(in.readAllBytes(), Fixture.class);
@@ -36,8 +63,10 @@ class StoredFormatTest {
         rig.bucket.objects().putAll(fixture.objects());
         rig.commit(new Command.Put(Map.of(), fixture.values(), List.of()));
         rig.commit(new Command.Pass("indexer-1", 0, Map.of(0, (long) WRITES.size())));
-        rig.startAll();
+        return rig;
+    }
 
+    private static void assertHoldsTheWrites(Rig rig) {
         assertThat(rig.await(rig.client.digest(0)).at("/replicas/0/digest").asString())
                 .isEqualTo("6cb4ec0170d2bbadefb5bf8344cfb526660636762371b8b2df59d0555a739603");
         for (String query : List.of(

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.store;
 
+import dev.shardlog.indexer.files.CheckedFolder;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
@@ -22,16 +23,10 @@ public final class IndexFiles {
         }
     }
 
-    /** Reads the whole file, and throws if it is damaged. */
-    static Identity verify(Directory folder, String name) throws IOException {
-        try (IndexInput in = folder.openInput(name, IOContext.READONCE)) {
-            return new Identity(name, in.length(), CodecUtil.checksumEntireFile(in));
-        }
-    }
-
-    public static boolean holds(Directory folder, Identity file) {
+    /** Reads the whole file. */
+    public static boolean holds(CheckedFolder folder, Identity file) {
         try {
-            return verify(folder, file.name()).equals(file);
+            return folder.verify(file.name()) == file.checksum() && folder.fileLength(file.name()) == file.length();
         } catch (IOException absentOrDamaged) {
             return false;
         }

@@ -2,6 +2,7 @@ package dev.shardlog.indexer.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.indexer.files.CheckedFolder;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Analysis;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.SearcherManager;
-import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -41,15 +41,18 @@ public final class Store {
     /** A commit whose files stay until {@link #unpin}. */
     public record Pin(IndexCommit commit, long[] positions, List<IndexFiles.Identity> files) {}
 
-    private final Directory folder;
+    private final CheckedFolder folder;
     private final String owner;
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
     private final IndexWriter writer;
     private final SearcherManager views;
     private long[] positions;
 
+    /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
+    private boolean torn;
+
     /** Opens the folder's only commit, or starts an index if the folder is empty. */
-    public Store(Directory folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
+    public Store(CheckedFolder folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
             throws IOException {
         this.folder = folder;
         this.owner = ownerOf(clusterId, partition);
@@ -73,14 +76,14 @@ public final class Store {
     }
 
     /** Throws unless the newest commit is this partition's and every byte of it verifies. Deletes all else. */
-    public static void verify(Directory folder, String clusterId, Partition partition) throws IOException {
+    public static void verify(CheckedFolder folder, String clusterId, Partition partition) throws IOException {
         SegmentInfos commit = SegmentInfos.readLatestCommit(folder);
         if (!ownerOf(clusterId, partition).equals(commit.getUserData().get(OWNER))) {
             throw new IOException("the files are of " + commit.getUserData().get(OWNER));
         }
         Set<String> names = new HashSet<>(commit.files(true));
         for (String name : names) {
-            IndexFiles.verify(folder, name);
+            folder.verify(name);
         }
         IndexFiles.keepOnly(folder, names);
     }
@@ -95,7 +98,7 @@ public final class Store {
                 .toArray();
     }
 
-    public Directory folder() {
+    public CheckedFolder folder() {
         return folder;
     }
 
@@ -105,6 +108,7 @@ public final class Store {
 
     /** Indexes a batch, and makes it searchable. */
     public void write(Batch batch) throws IOException {
+        torn = true;
         for (Map.Entry<String, Batch.Change> entry : batch.changes().entrySet()) {
             Batch.Change change = entry.getValue();
             Term replaced = change.replaces() ? new Term(Schema.KEY, entry.getKey()) : null;
@@ -119,10 +123,14 @@ public final class Store {
         }
         views.maybeRefreshBlocking();
         positions = batch.positions();
+        torn = false;
     }
 
     /** Returns the positions committed. */
     public long[] commit() throws IOException {
+        if (torn) {
+            throw new IOException("the last batch was not written in full");
+        }
         String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
         writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text)).entrySet());
         writer.commit();
@@ -158,8 +166,8 @@ public final class Store {
         return !writer.isOpen() || writer.getTragicException() != null;
     }
 
-    /** Drops what is not committed. The folder stays open. */
+    /** Drops what is not committed. Views that are still held fail from now on. */
     public void close() {
-        IOUtils.closeWhileHandlingException(views, writer);
+        IOUtils.closeWhileHandlingException(views, writer, folder);
     }
 }

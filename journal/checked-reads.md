@@ -1,0 +1,19 @@
+# Checking every read of a Lucene file
+
+**Problem.** Lucene has one checksum for each file, and reads it only when it merges. Files were mapped into memory, so a bit that
+flipped under a running indexer was used at once: a search could miss a hit, and an `add` could miss its document. The scrub found it
+minutes later. The manual listed this as a limit; it broke the promise that no bad record is served.
+
+| Option | Verdict |
+|---|---|
+| Keep the mapping, and check a page when it is first touched | No fix. The system may drop the page and read it again, and a write to the file shows through |
+| Copy checked pages into a private mapping for each file | Not built. Evicting a page races with its readers, who would see zeros, so every read needs a second check |
+| Checksums inside the files | Not needed: a start reads every byte anyway. It would also be a new stored format |
+| **Checksums in memory, checked copies on the heap** | Chosen. The collector makes eviction safe, and the files stay as they were |
+
+The unit of checking (2 KiB) is smaller than the unit of caching (16 KiB). Sources are most of the bytes and are read at random, so they
+skip the cache and pay only for the blocks that they touch.
+
+**What else it took.** Lucene wraps a failed read in whatever it likes, and a search turned some of those into a 400. So the folder itself
+remembers the failure, and every task is judged by that. A failed read can also leave a terms reader half moved, and a get that was queued
+behind it would trust that reader; hence the check after tasks that succeed too.

@@ -1,0 +1,8 @@
+/**
+ * Stands between Lucene and the disk, so that Lucene uses no byte that has not passed a checksum.
+ *
+ * <p>{@link dev.shardlog.indexer.files.CheckedFolder} is the directory that Lucene sees. It has a checksum for every
+ * block of every file, in memory, so the files themselves are plain Lucene files. A read copies whole blocks to the
+ * heap and checks the copy. The {@link dev.shardlog.indexer.files.PageCache} keeps some of the copies.
+ */
+package dev.shardlog.indexer.files;
