@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 public final class BackendRegistry implements Registry {
     private final Metadata metadata;
     private final String backend;
+    private final Lineup lineup = new Lineup();
     private Map<String, Member> listed = Map.of();
     private List<Server> servers = List.of();
 
@@ -46,6 +47,11 @@ public final class BackendRegistry implements Registry {
             servers = latest.equals(servers) ? servers : latest;
         }
         return servers;
+    }
+
+    @Override
+    public double station(int shard) {
+        return lineup.station(shard, metadata.state().shards());
     }
 
     @Override

@@ -33,6 +33,12 @@ public interface Registry {
     /** Sorted by name. The same list is returned until a server changes. */
     List<Server> servers();
 
+    /**
+     * A point from 0 up to 1. The shards are spaced evenly, and those of one writer lie together, so it may shift when
+     * any shard changes owner.
+     */
+    double station(int shard);
+
     Fate fate(SegmentId segment);
 
     /** One shard's linked segments on this backend. */

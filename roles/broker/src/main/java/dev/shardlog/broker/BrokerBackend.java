@@ -19,10 +19,12 @@ public final class BrokerBackend implements Backend {
     /** What is kept for resending to a broker that lags the other two. */
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
+    private record Choice(double station, Optional<Placement> placement) {}
+
     private final Peers peers;
     private final Shunned shunned;
     private final Outbox outbox;
-    private final Map<Integer, Optional<Placement>> placements = new HashMap<>();
+    private final Map<Integer, Choice> placements = new HashMap<>();
     private List<Server> placedAmong = List.of();
 
     public BrokerBackend(Loop loop, Network network, Registry registry) {
@@ -38,7 +40,13 @@ public final class BrokerBackend implements Backend {
             placements.clear();
         }
         placedAmong = servers;
-        return placements.computeIfAbsent(shard, number -> Placements.choose(number, servers, this::isUsable));
+        double station = peers.registry().station(shard);
+        Choice choice = placements.get(shard);
+        if (choice == null || choice.station() != station) {
+            choice = new Choice(station, Placements.choose(shard, station, servers, this::isUsable));
+            placements.put(shard, choice);
+        }
+        return choice.placement();
     }
 
     @Override

@@ -11,8 +11,12 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/** Chooses a segment's brokers by rendezvous hashing, so that a change of brokers moves only the shards that it must. */
+/**
+ * Chooses a segment's brokers. Each shard is dealt three, so that all hold equally many shards and a writer talks to
+ * few. Rendezvous hashing replaces one that cannot be used, so only that one's shards move, and they scatter.
+ */
 final class Placements {
     static final int COPIES = 3;
     static final int QUORUM = 2;
@@ -23,22 +27,34 @@ final class Placements {
     private Placements() {}
 
     /** Three usable brokers, or two and an absent one. */
-    static Optional<Placement> choose(int shard, List<Server> servers, Predicate<Server> usable) {
+    static Optional<Placement> choose(int shard, double station, List<Server> servers, Predicate<Server> usable) {
+        List<Server> dealt = deal(station, servers);
+        Comparator<Server> liking =
+                Comparator.comparing((Server server) -> !dealt.contains(server)).thenComparing(byHash(shard));
         List<Holder> holders = new ArrayList<>();
-        fill(shard, holders, servers, usable, Server::holder);
+        fill(liking, holders, servers, usable, Server::holder);
         if (holders.size() < QUORUM) {
             return Optional.empty();
         }
-        fill(shard, holders, servers, server -> server.liveness() != Liveness.LOST, Placements::absent);
-        fill(shard, holders, servers, server -> true, Placements::absent);
+        fill(liking, holders, servers, server -> server.liveness() != Liveness.LOST, Placements::absent);
+        fill(liking, holders, servers, server -> true, Placements::absent);
         return complete(holders);
     }
 
     /** The holders that are left of an ended segment, and spares that are up, if there are enough. */
     static Optional<Placement> withSpares(int shard, List<Holder> left, List<Server> servers) {
         List<Holder> holders = new ArrayList<>(left);
-        fill(shard, holders, servers, server -> server.liveness() == Liveness.UP, Placements::absent);
+        fill(byHash(shard), holders, servers, server -> server.liveness() == Liveness.UP, Placements::absent);
         return complete(holders);
+    }
+
+    /** Lines the brokers up by zone, and takes the one at the shard's station in each third of the line. */
+    private static List<Server> deal(double station, List<Server> servers) {
+        List<Server> line =
+                servers.stream().sorted(Comparator.comparing(Server::zone)).toList();
+        return IntStream.range(0, Math.min(COPIES, line.size()))
+                .mapToObj(third -> line.get((int) ((third + station) * line.size() / COPIES)))
+                .toList();
     }
 
     private static Optional<Placement> complete(List<Holder> holders) {
@@ -51,7 +67,7 @@ final class Placements {
 
     /** Adds the best of the eligible brokers, those in unused zones first. */
     private static void fill(
-            int shard,
+            Comparator<Server> liking,
             List<Holder> holders,
             List<Server> servers,
             Predicate<Server> eligible,
@@ -64,7 +80,7 @@ final class Placements {
             Optional<Server> best = servers.stream()
                     .filter(eligible.and(taken.negate()))
                     .min(Comparator.comparing((Server server) -> zones.contains(server.zone()))
-                            .thenComparingLong(server -> rank(shard, server)));
+                            .thenComparing(liking));
             if (best.isEmpty()) {
                 return;
             }
@@ -72,7 +88,8 @@ final class Placements {
         }
     }
 
-    private static long rank(int shard, Server server) {
-        return new SplittableRandom(((long) server.name().hashCode() << 32) + shard).nextLong();
+    private static Comparator<Server> byHash(int shard) {
+        return Comparator.comparingLong(
+                server -> new SplittableRandom(((long) server.name().hashCode() << 32) + shard).nextLong());
     }
 }

@@ -3,6 +3,7 @@ package dev.shardlog.broker;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -16,13 +17,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where segments go, and what a bad broker costs a writer. */
 class BrokerPlacementTest {
+    private static final int SHARDS = 256;
+
     private static List<Server> servers(int count, int zones) {
         return IntStream.range(0, count)
                 .mapToObj(index -> new Server(
@@ -31,20 +36,53 @@ class BrokerPlacementTest {
     }
 
     private static List<Holder> choose(int shard, List<Server> servers, Predicate<Server> usable) {
-        return Placements.choose(shard, servers, usable).orElseThrow().holders();
+        return Placements.choose(shard, (shard + 0.5) / SHARDS, servers, usable)
+                .orElseThrow()
+                .holders();
+    }
+
+    private static Map<String, Long> shardsHeld(int shards, List<Server> servers, Predicate<Server> usable) {
+        return IntStream.range(0, shards)
+                .boxed()
+                .flatMap(shard -> choose(shard, servers, usable).stream())
+                .collect(Collectors.groupingBy(Holder::name, Collectors.counting()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,3", "12,3", "24,3", "7,1", "10,5", "7,4"})
+    void copiesGoToDistinctZonesAndNoBrokerHasTwoShardsMoreThanItsShare(int count, int zones) {
+        List<Server> servers = servers(count, zones);
+        for (int shard = 0; shard < SHARDS; shard++) {
+            assertThat(choose(shard, servers, server -> true).stream()
+                            .map(holder -> holder.incarnation() % zones)
+                            .distinct())
+                    .hasSize(Math.min(zones, Placements.COPIES));
+        }
+        double share = 3.0 * SHARDS / count;
+        assertThat(shardsHeld(SHARDS, servers, server -> true).values())
+                .hasSize(count)
+                .allSatisfy(shards -> assertThat((double) shards).isCloseTo(share, within(1.5)));
     }
 
     @Test
-    void copiesGoToDistinctZonesAndSpreadEvenly() {
-        Map<String, Integer> load = new TreeMap<>();
-        for (int shard = 0; shard < 4096; shard++) {
-            List<Holder> holders = choose(shard, servers(12, 3), server -> true);
-            assertThat(holders.stream().map(holder -> holder.incarnation() % 3)).doesNotHaveDuplicates();
-            holders.forEach(holder -> load.merge(holder.name(), 1, Integer::sum));
+    void zonesComeBeforeEvenness() {
+        for (int shard = 0; shard < SHARDS; shard++) {
+            assertThat(choose(shard, servers(7, 3), server -> true).stream().map(holder -> holder.incarnation() % 3))
+                    .doesNotHaveDuplicates();
         }
-        assertThat(load.values())
-                .hasSize(12)
-                .allSatisfy(shards -> assertThat(shards).isBetween(900, 1150));
+    }
+
+    @Test
+    void neighbouringShardsShareTheirBrokers() {
+        assertThat(shardsHeld(SHARDS / 8, servers(24, 3), server -> true)).hasSize(3);
+    }
+
+    @Test
+    void theShardsOfABrokerThatIsDownScatterOverItsZone() {
+        Map<String, Long> held = shardsHeld(SHARDS, servers(24, 3), server -> server.incarnation() != 1);
+        assertThat(held.values())
+                .hasSize(23)
+                .allSatisfy(shards -> assertThat(shards).isBetween(32L, 42L));
     }
 
     @Test
@@ -60,8 +98,8 @@ class BrokerPlacementTest {
 
     @Test
     void thereIsNoPlacementWithoutThreeBrokersOfWhichTwoAreUsable() {
-        assertThat(Placements.choose(0, servers(2, 2), server -> true)).isEmpty();
-        assertThat(Placements.choose(0, servers(3, 3), server -> server.incarnation() == 1))
+        assertThat(Placements.choose(0, 0, servers(2, 2), server -> true)).isEmpty();
+        assertThat(Placements.choose(0, 0, servers(3, 3), server -> server.incarnation() == 1))
                 .isEmpty();
     }
 

@@ -170,6 +170,12 @@ public final class FakeRegistry {
             return seen.servers();
         }
 
+        /** Multiples of the golden ratio are spread evenly, however many shards a test uses. */
+        @Override
+        public double station(int shard) {
+            return shard * (Math.sqrt(5) - 1) / 2 % 1;
+        }
+
         @Override
         public Fate fate(SegmentId segment) {
             Linked linked = seen.segments().get(segment);
