@@ -28,6 +28,7 @@ public final class Membership implements Presence {
         this.loop = loop;
         this.metadata = metadata;
         this.self = newRunOf(node);
+        metadata.relayAs(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
         loop.schedule(HEARTBEAT, this::beat);
@@ -96,7 +97,7 @@ public final class Membership implements Presence {
     private void beat() {
         Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
         if (listed) {
-            loop.after(metadata.heartbeat(name(), incarnation(), condition), again);
+            loop.after(metadata.heartbeat(incarnation(), condition), again);
         } else {
             again.run();
         }

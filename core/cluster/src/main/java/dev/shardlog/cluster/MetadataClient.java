@@ -12,6 +12,7 @@ import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -23,7 +24,6 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a copy of the {@link ClusterState} by applying the commands that the members ship, whether on the feed or with
  * the answer to a commit, a sync or a heartbeat. Construct it on its loop; it starts to follow at once.
+ *
+ * <p>In a large cluster most nodes get the commands from a relay instead ({@link FeedTree}), and only versions from the
+ * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
  */
 public final class MetadataClient implements Metadata {
     private static final Duration PATIENCE = Duration.ofMillis(100);
@@ -43,6 +46,8 @@ public final class MetadataClient implements Metadata {
     private static final Duration DIRECT_TIMEOUT = Duration.ofMillis(500);
     private static final Duration SHORTEST_FETCH = Duration.ofMillis(500);
     private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
+    private static final Duration RELAY_PATIENCE = Duration.ofMillis(25);
+    private static final Duration SHUN_RELAY_FOR = Duration.ofSeconds(2);
     private static final int MAX_SYNC_ROUNDS = 4;
     private static final int MAX_COMMITS = 4096;
 
@@ -53,8 +58,12 @@ public final class MetadataClient implements Metadata {
     private final MemberSeeker feed;
     private final Trigger syncRound;
     private final GrowingTimeout fetchTimeout;
-    private final List<Runnable> listeners = new ArrayList<>();
-    private volatile ClusterState state = ClusterState.UNCREATED;
+    private final StateCopy copy;
+    private final @Nullable MetadataClient sibling;
+    private volatile @Nullable Address relay;
+    private long shunsRelayUntilNs;
+    private String name = "";
+    private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
     private List<Address> members;
@@ -64,6 +73,21 @@ public final class MetadataClient implements Metadata {
     private @Nullable CompletableFuture<ClusterState> fetching;
 
     public MetadataClient(Loop loop, Network network, List<Address> members) {
+        this(loop, network, members, null);
+        loop.execute(this::follow);
+    }
+
+    /** For another loop of the process that runs {@code sibling}, whose states it takes over instead of following. */
+    public MetadataClient(Loop loop, Network network, MetadataClient sibling) {
+        this(loop, network, sibling.configured, sibling);
+        Runnable pass = () -> loop.execute(() -> copy.install(sibling.state()));
+        sibling.loop.execute(() -> {
+            sibling.onChange(pass);
+            pass.run();
+        });
+    }
+
+    private MetadataClient(Loop loop, Network network, List<Address> members, @Nullable MetadataClient sibling) {
         if (members.isEmpty()) {
             throw Failure.invalid("no metadata members are listed");
         }
@@ -75,18 +99,21 @@ public final class MetadataClient implements Metadata {
         this.feed = new MemberSeeker(loop, network, () -> this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
         this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
         this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
-        loop.execute(this::follow);
+        this.sibling = sibling;
+        this.shunsRelayUntilNs = loop.nowNs();
+        this.copy = new StateCopy(loop);
+        copy.onChange(this::noticeMembers);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
     }
 
     @Override
     public ClusterState state() {
-        return state;
+        return copy.state();
     }
 
     @Override
     public void onChange(Runnable listener) {
-        listeners.add(listener);
+        copy.onChange(listener);
     }
 
     /** After a refusal too, {@link #state} is at least the state that refused the command. */
@@ -96,11 +123,12 @@ public final class MetadataClient implements Metadata {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many metadata commits are waiting"));
         }
         commits++;
-        return leader.call(new CommitCommand(command, state.version()))
+        long since = since();
+        return leader.call(new CommitCommand(command, since))
                 .whenComplete((outcome, error) -> commits--)
                 .thenCompose(outcome -> {
                     Refusal refusal = outcome.refusal();
-                    return loop.within(MemberSeeker.LIMIT, "fetching the metadata", absorb(outcome.delta(), leader))
+                    return loop.within(MemberSeeker.LIMIT, "fetching the metadata", reach(outcome.delta(), since))
                             .thenCompose(now -> refusal == null
                                     ? completedFuture(now)
                                     : failedFuture(new Failure(refusal.kind(), refusal.message())));
@@ -120,7 +148,7 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public boolean reachable() {
-        return reachable;
+        return reachable || (sibling != null && sibling.reachable);
     }
 
     @Override
@@ -151,12 +179,24 @@ public final class MetadataClient implements Metadata {
                         .toList());
     }
 
-    CompletableFuture<ClusterState> heartbeat(String name, long incarnation, Condition condition) {
-        return leader.call(new NodeHeartbeat(name, incarnation, condition, state.version()))
+    /** Takes the place of this node in the {@link FeedTree}. */
+    void relayAs(String node) {
+        name = node;
+        network.serve(RelayCommands.class, request -> {
+            if (!reachable) {
+                throw Failure.retryable(name + " hears no metadata leader");
+            }
+            return copy.recent().poll(request.since());
+        });
+    }
+
+    CompletableFuture<ClusterState> heartbeat(long incarnation, Condition condition) {
+        long since = since();
+        return leader.call(new NodeHeartbeat(name, incarnation, condition, since))
                 .thenCompose(delta -> {
                     // A long fetch must not hold up the next heartbeat.
-                    loop.detach(absorb(delta, leader));
-                    return completedFuture(state);
+                    loop.detach(reach(delta, since));
+                    return completedFuture(state());
                 });
     }
 
@@ -183,47 +223,77 @@ public final class MetadataClient implements Metadata {
         }
         nextSync = null;
         syncRounds++;
+        long since = since();
         loop.when(
-                leader.call(new SyncState(state.version()))
+                leader.call(new SyncState(since))
                         .whenComplete((delta, error) -> {
                             syncRounds--;
                             syncRound.request();
                         })
-                        .thenCompose(delta -> absorb(delta, leader)),
+                        .thenCompose(delta -> reach(delta, since)),
                 round::complete,
                 round::completeExceptionally);
     }
 
     private void follow() {
-        loop.when(
-                feed.call(new FollowCommands(state.version())).thenCompose(delta -> absorb(delta, feed)),
-                now -> follow(),
-                failure -> loop.schedule(PATIENCE, this::follow));
+        Address from = trustedRelay();
+        if (from == null) {
+            loop.when(
+                    feed.call(new FollowCommands(state().version())).thenCompose(delta -> absorb(delta, feed)),
+                    now -> follow(),
+                    failure -> loop.schedule(PATIENCE, this::follow));
+            return;
+        }
+        loop.after(
+                network.call(from, new RelayCommands(state().version()), MetadataProtocol.POLL_HOLD.plus(PATIENCE))
+                        .whenComplete((delta, error) -> {
+                            if (error != null || !copy.apply(delta)) {
+                                shunRelay();
+                            }
+                        }),
+                this::follow);
+    }
+
+    private @Nullable Address trustedRelay() {
+        if (loop.nowNs() - shunsRelayUntilNs < 0) {
+            return null;
+        }
+        return sibling == null ? relay : sibling.relay;
+    }
+
+    private void shunRelay() {
+        shunsRelayUntilNs = loop.nowNs() + SHUN_RELAY_FOR.toNanos();
+    }
+
+    /** The version after which the leader's answer should carry the commands. */
+    private long since() {
+        return trustedRelay() == null ? state().version() : MetadataProtocol.VERSION_ONLY;
+    }
+
+    /** Completes once {@link #state} has reached the version in the leader's answer to a request with {@code since}. */
+    private CompletableFuture<ClusterState> reach(Delta delta, long since) {
+        if (since != MetadataProtocol.VERSION_ONLY || delta.version() <= state().version()) {
+            return absorb(delta, leader);
+        }
+        noteAnswer();
+        return loop.within(RELAY_PATIENCE, "the relay", copy.reaching(delta.version()))
+                .exceptionallyCompose(late -> {
+                    shunRelay();
+                    return leader.call(new SyncState(state().version())).thenCompose(full -> absorb(full, leader));
+                });
+    }
+
+    private void noteAnswer() {
+        reachable = true;
+        answeredNs = loop.nowNs();
     }
 
     /** Completes once {@link #state} has reached the delta's version. */
     private CompletableFuture<ClusterState> absorb(Delta delta, MemberSeeker source) {
-        reachable = true;
-        answeredNs = loop.nowNs();
-        long lacking = delta.version() - state.version();
-        if (lacking <= 0) {
-            return completedFuture(state);
-        }
-        List<Command> commands = delta.commands();
-        if (lacking > commands.size()) {
-            return fetch(source.favourite(), delta.version()).thenCompose(fetched -> absorb(delta, source));
-        }
-        ClusterState next = state;
-        try {
-            for (Command command : commands.subList(commands.size() - (int) lacking, commands.size())) {
-                next = next.apply(command);
-            }
-        } catch (Failure refusal) {
-            loop.fail(new IllegalStateException("this copy of the metadata refuses a committed command", refusal));
-            throw refusal;
-        }
-        advance(next);
-        return completedFuture(state);
+        noteAnswer();
+        return copy.apply(delta)
+                ? completedFuture(state())
+                : fetch(source.favourite(), delta.version()).thenCompose(fetched -> absorb(delta, source));
     }
 
     /** The whole state can be tens of megabytes, so one fetch runs at a time, and gets longer after each timeout. */
@@ -237,7 +307,7 @@ public final class MetadataClient implements Metadata {
                 fetchTimeout.call(allowed -> network.call(member, new FetchState(atLeast), allowed)),
                 whole -> {
                     fetching = null;
-                    advance(whole);
+                    copy.install(whole);
                     fetched.complete(whole);
                 },
                 failure -> {
@@ -258,18 +328,12 @@ public final class MetadataClient implements Metadata {
         return addresses.isEmpty() ? configured : List.copyOf(addresses);
     }
 
-    private void advance(ClusterState next) {
-        if (next.version() <= state.version()) {
-            return;
-        }
-        if (!next.members().equals(state.members())) {
-            members = addressesIn(next);
-        }
-        state = next;
-        try {
-            List.copyOf(listeners).forEach(Runnable::run);
-        } catch (RuntimeException unexpected) {
-            loop.fail(unexpected);
+    private void noticeMembers() {
+        ClusterState now = state();
+        if (!now.members().equals(listed)) {
+            listed = now.members();
+            members = addressesIn(now);
+            relay = FeedTree.relayOf(name, now);
         }
     }
 }

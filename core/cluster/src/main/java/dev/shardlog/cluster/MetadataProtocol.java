@@ -18,6 +18,9 @@ public final class MetadataProtocol {
     /** The largest encoded command. */
     public static final int MAX_COMMAND_BYTES = 4 << 20;
 
+    /** A caller that has a relay gives this as its version, so that the leader's answer carries no commands. */
+    public static final long VERSION_ONLY = Long.MAX_VALUE;
+
     private MetadataProtocol() {}
 
     /**
@@ -40,6 +43,9 @@ public final class MetadataProtocol {
 
     /** A long poll, to any member that knows of a leader. */
     public record FollowCommands(long since) implements Request<Delta> {}
+
+    /** A long poll, to the node that is the caller's relay. */
+    public record RelayCommands(long since) implements Request<Delta> {}
 
     /** To any member that has reached version {@code atLeast}. */
     public record FetchState(long atLeast) implements Request<ClusterState> {}

@@ -28,6 +28,7 @@ final class Rig {
     final List<Address> addresses;
     final SimNode[] nodes;
     final MetadataMember[] members;
+    private MetadataTuning tuning = SMALL;
     private int clients;
 
     /** Members that have not started. */
@@ -42,7 +43,12 @@ final class Rig {
 
     /** A new cluster with all its members at work. */
     static Rig running(long seed, int size) {
+        return running(seed, size, SMALL);
+    }
+
+    static Rig running(long seed, int size, MetadataTuning tuning) {
         Rig rig = new Rig(seed, size);
+        rig.tuning = tuning;
         SimDisk first = rig.emptyDisk();
         MetadataMember.create(first, CREATE);
         rig.all().forEach(member -> rig.start(member, member == 0 ? first : rig.emptyDisk()));
@@ -65,7 +71,7 @@ final class Rig {
         }
         SimNode node = world.start("m" + member, disk);
         nodes[member] = node;
-        members[member] = new MetadataMember(node, node.network(), disk, node.address(), addresses, SMALL);
+        members[member] = new MetadataMember(node, node.network(), disk, node.address(), addresses, tuning);
     }
 
     void restart(int member) {

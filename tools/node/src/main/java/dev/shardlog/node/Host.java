@@ -35,11 +35,13 @@ public final class Host {
     private final SocketNetwork sockets;
     private final Loop loop;
     private final Network network;
+    private final @Nullable MetadataClient sibling;
     private @Nullable MetadataClient metadata;
     private @Nullable Presence presence;
     private @Nullable Bucket bucket;
 
-    Host(Node node, EventLoop eventLoop, Decorator decorator) {
+    Host(Node node, EventLoop eventLoop, Decorator decorator, @Nullable MetadataClient sibling) {
+        this.sibling = sibling;
         this.node = node;
         this.decorator = decorator;
         this.eventLoop = eventLoop;
@@ -68,8 +70,9 @@ public final class Host {
 
     public MetadataClient metadata() {
         if (metadata == null) {
-            metadata = new MetadataClient(
-                    loop, network, List.copyOf(node.config().metadata().values()));
+            metadata = sibling == null
+                    ? new MetadataClient(loop, network, List.copyOf(node.config().metadata().values()))
+                    : new MetadataClient(loop, network, sibling);
         }
         return metadata;
     }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A running node: its configuration, its data folder and its loops. */
 public final class Node implements AutoCloseable {
@@ -24,6 +25,7 @@ public final class Node implements AutoCloseable {
     private final DataFolder data;
     private final Consumer<Throwable> onFatal;
     private final List<EventLoop> loops = new ArrayList<>();
+    private @Nullable Host main;
 
     private Node(NodeConfig config, Path file, Consumer<Throwable> onFatal) throws IOException {
         this.config = config;
@@ -79,7 +81,11 @@ public final class Node implements AutoCloseable {
     public Host newHost(String name) {
         EventLoop loop = new EventLoop(config.name() + "-" + name, onFatal);
         loops.add(loop);
-        return new Host(this, loop, decorator);
+        Host host = new Host(this, loop, decorator, main == null ? null : main.build(main::metadata));
+        if (main == null) {
+            main = host;
+        }
+        return host;
     }
 
     /** For a node that shares its process. To the cluster it is a crash. */
