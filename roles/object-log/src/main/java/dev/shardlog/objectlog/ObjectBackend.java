@@ -107,7 +107,7 @@ public final class ObjectBackend implements Backend {
         @Override
         public CompletableFuture<Long> findTail() {
             SealUploads request = new SealUploads(holder.incarnation(), segment);
-            return ask(request, ServiceLink::isUsable, SEAL_TIMEOUT, SERVICES_TRIED)
+            return ask(request, ServiceLink::isAnswering, SEAL_TIMEOUT, SERVICES_TRIED)
                     .thenApply(tail -> {
                         if (tail.equals(Tail.DEAD)) {
                             throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");

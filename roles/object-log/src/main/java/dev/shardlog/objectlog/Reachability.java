@@ -12,12 +12,21 @@ final class Reachability {
     private static final int TICKS_UNTIL_SILENT = 5;
     private static final int PULSES_UNTIL_BACK = 20;
 
+    /** One refusal may be a connection that broke. The next shows that no new one can be made. */
+    private static final int REFUSALS_UNTIL_SILENT = 2;
+
     private int quietTicks;
+    private int refusals;
     private int pulsesOwed;
     private boolean stalled;
 
     boolean isSilent() {
         return pulsesOwed > 0;
+    }
+
+    /** Whether it answers now, however lately it was silent. */
+    boolean isAnswering() {
+        return !isSilent() || (quietTicks < TICKS_UNTIL_SILENT && refusals < REFUSALS_UNTIL_SILENT);
     }
 
     /** Whether it answers and can reach the store. */
@@ -36,6 +45,16 @@ final class Reachability {
         return unanswered;
     }
 
+    /** Notes that a probe failed before its time was up, and returns whether the service's process must be gone. */
+    boolean refused() {
+        refusals = Math.min(REFUSALS_UNTIL_SILENT, refusals + 1);
+        boolean gone = refusals == REFUSALS_UNTIL_SILENT;
+        if (gone) {
+            pulsesOwed = PULSES_UNTIL_BACK;
+        }
+        return gone;
+    }
+
     /** Whether a probe is still to be answered, or the service is to be watched until it is well. */
     boolean needsProbing() {
         return quietTicks > 0 || !isWell();
@@ -43,6 +62,7 @@ final class Reachability {
 
     void heard() {
         quietTicks = 0;
+        refusals = 0;
     }
 
     void heard(Messages.Pulse pulse) {

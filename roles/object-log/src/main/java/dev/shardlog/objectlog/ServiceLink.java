@@ -64,6 +64,11 @@ final class ServiceLink {
         return !over && !reachability.isSilent();
     }
 
+    /** Whether it is worth asking for a seal, which anywhere else would fence it. */
+    boolean isAnswering() {
+        return !over && reachability.isAnswering();
+    }
+
     boolean isWell() {
         return !over && reachability.isWell();
     }
@@ -126,11 +131,28 @@ final class ServiceLink {
             return;
         }
         if (reachability.probed()) {
-            Failure silence = Failure.unknown(holder.name() + " does not answer");
-            List.copyOf(calls).forEach(abort -> abort.accept(silence));
+            abortCalls();
         }
-        loop.when(
-                network.call(server.address(), new ProbeUploader(), PROBE_TIMEOUT), reachability::heard, failure -> {});
+        probe(server.address());
+    }
+
+    private void probe(Address address) {
+        long startNs = loop.nowNs();
+        loop.when(network.call(address, new ProbeUploader(), PROBE_TIMEOUT), reachability::heard, failure -> {
+            if (failure.kind() == Failure.Kind.OVERLOADED || loop.hasElapsed(startNs, Reachability.TICK)) {
+                return;
+            }
+            if (reachability.refused()) {
+                abortCalls();
+            } else {
+                probe(address);
+            }
+        });
+    }
+
+    private void abortCalls() {
+        Failure silence = Failure.unknown(holder.name() + " does not answer");
+        List.copyOf(calls).forEach(abort -> abort.accept(silence));
     }
 
     private void flush() {

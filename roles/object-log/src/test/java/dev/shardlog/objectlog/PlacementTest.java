@@ -47,6 +47,33 @@ class PlacementTest {
     }
 
     @Test
+    void aWriterLeavesAServiceWhoseProcessIsGoneWithoutWaitingForSilence() {
+        TestAppender appender = scene.open(0);
+        scene.write(1, appender);
+        scene.services.node("log-0").kill();
+        scene.world.start("log-0"); // It serves nothing, so it refuses every call at once.
+        appender.appendBlocks(1);
+        assertThat(scene.millisFor(
+                        () -> scene.until("a move", () -> !scene.placed(0).equals("log-0"))))
+                .isLessThan(200L);
+    }
+
+    @Test
+    void aNodeThatWasCutOffDoesNotFenceTheServiceThatItMissed() {
+        TestAppender appender = scene.open(0);
+        scene.write(3, appender);
+        var cut = scene.world.wires().drop(message -> message.to().equals("log-0"));
+        scene.otherNode.detach(scene.loglet(appender).read(0, 3, 1));
+        scene.until("suspicion", () -> !scene.other.place(0).equals(scene.writer.place(0)));
+        cut.lift();
+        scene.pass(500);
+        assertThat(scene.other.place(0)).as("it is not yet forgiven").isNotEqualTo(scene.writer.place(0));
+
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
+        assertThat(scene.bucket.keys("fences/")).isEmpty();
+    }
+
+    @Test
     void aSlowStoreIsNotADeadService() {
         SimBucket.Latency slow = new SimBucket.Latency(1500, 2000);
         scene.bucket.setSpeed(new SimBucket.Speed(slow, slow, slow, 0));
