@@ -5,13 +5,26 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Where one segment's runs are stored, in the order of their offsets. Runs may be missing, or be there twice. */
+/**
+ * Where one segment's runs are stored, in the order of their offsets. Runs may be missing, or be there several times.
+ *
+ * <p>A run that rides in two consecutive objects is read from the one with the even sequence. Every shard then reads
+ * the same half of the objects, and finds two runs side by side in each.
+ */
 final class Extents {
     /** The blocks from {@code offset} up to {@code next}, which take {@code bytes} from {@code at} in an object. */
-    record Extent(long offset, long next, StoredObject object, int at, int bytes) {}
+    record Extent(long offset, long next, StoredObject object, int at, int bytes) {
+        /** The two as one, if {@code right} lies directly after this one in the same object. */
+        Optional<Extent> joinedTo(Extent right) {
+            return object.equals(right.object) && at + bytes == right.at
+                    ? Optional.of(new Extent(offset, right.next, object, at, bytes + right.bytes))
+                    : Optional.empty();
+        }
+    }
 
     private final List<Extent> sorted = new ArrayList<>();
     private long confirmed;
@@ -21,8 +34,8 @@ final class Extents {
         int at = table.bytes();
         for (Table.Run run : table.runs()) {
             Extents extents = bySegment.computeIfAbsent(run.segment(), id -> new Extents());
-            extents.sorted.add(
-                    extents.countUpTo(run.offset()), new Extent(run.offset(), run.next(), object, at, run.bytes()));
+            int place = extents.countUpTo(object.sequence % 2 == 0 ? run.offset() - 1 : run.offset());
+            extents.sorted.add(place, new Extent(run.offset(), run.next(), object, at, run.bytes()));
             extents.confirmed = Math.max(extents.confirmed, run.confirmed());
             at += run.bytes();
         }
@@ -48,12 +61,16 @@ final class Extents {
         return tail;
     }
 
-    /** Consecutive extents from the one that covers {@code offset}, until {@code maxBytes} lie beyond that one. */
+    /**
+     * Consecutive extents from the run that covers {@code offset}, until {@code maxBytes} lie beyond that one. Runs that
+     * lie side by side make one extent.
+     */
     List<Extent> from(long offset, long limit, int maxBytes, int maxCount) {
-        int first = countUpTo(offset) - 1;
-        if (first < 0 || sorted.get(first).next() <= offset) {
+        int last = countUpTo(offset) - 1;
+        if (last < 0 || sorted.get(last).next() <= offset) {
             return List.of();
         }
+        int first = countUpTo(sorted.get(last).offset() - 1);
         List<Extent> chain = new ArrayList<>(List.of(sorted.get(first)));
         long bytes = chain.getFirst().offset() == offset ? chain.getFirst().bytes() : 0;
         for (Extent extent : sorted.subList(first + 1, sorted.size())) {
@@ -62,7 +79,9 @@ final class Extents {
                 break;
             }
             if (extent.offset() == next) {
-                chain.add(extent);
+                chain.getLast()
+                        .joinedTo(extent)
+                        .ifPresentOrElse(joined -> chain.set(chain.size() - 1, joined), () -> chain.add(extent));
                 bytes += extent.bytes();
             }
         }

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param putsPerSecond the puts that all live services together may start
  * @param minFlushGap the least time that a service takes for each put of a small object
  * @param brownout the average time of a put above which objects are no longer put twice
+ * @param rideBytesPerSecond the load on all live services together up to which every batch rides in two objects
  * @param carryAfter how long blocks may be unconfirmed before the next object carries them again
  * @param carryRatio the bytes that may be carried again for each new byte
  * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
@@ -21,6 +22,7 @@ public record ObjectTuning(
         int putsPerSecond,
         Duration minFlushGap,
         Duration brownout,
+        long rideBytesPerSecond,
         Duration carryAfter,
         double carryRatio,
         long memoryBytes,
@@ -32,6 +34,7 @@ public record ObjectTuning(
             440,
             Duration.ofMillis(17),
             Duration.ofMillis(200),
+            100_000_000,
             Duration.ofMillis(90),
             0.25,
             512 << 20,
@@ -51,6 +54,7 @@ public record ObjectTuning(
                 putsPerSecond,
                 minFlushGap,
                 brownout,
+                rideBytesPerSecond,
                 carryAfter,
                 carryRatio,
                 bytes,

@@ -87,11 +87,6 @@ final class PackFinder {
         return Optional.ofNullable(table.get(read.segment()))
                 .flatMap(extents ->
                         extents.from(read.offset(), read.limit(), read.maxBytes(), Integer.MAX_VALUE).stream()
-                                .reduce((left, right) -> new Extent(
-                                        left.offset(),
-                                        right.next(),
-                                        left.object(),
-                                        left.at(),
-                                        left.bytes() + right.bytes())));
+                                .findFirst());
     }
 }

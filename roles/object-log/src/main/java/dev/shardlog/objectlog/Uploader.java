@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores one incarnation's batches in shared objects.
  *
- * <p>Uploads overlap and finish in any order. A batch whose upload is slow or has failed rides again in the next
- * object, which costs bytes but no request.
+ * <p>Uploads overlap and finish in any order. A batch may ride again in a later object, which costs bytes but no
+ * request: always if its upload has failed, and otherwise as {@link Hedging} allows.
  */
 final class Uploader {
     /** Hears the outcome of uploads. */
@@ -73,7 +73,7 @@ final class Uploader {
         this.listener = listener;
         this.nextFlushNs = loop.nowNs();
         this.budgetAllowsNs = nextFlushNs;
-        this.hedging = new Hedging(tuning);
+        this.hedging = new Hedging(tuning, nextFlushNs);
     }
 
     boolean isFull() {
@@ -150,7 +150,7 @@ final class Uploader {
         }
     }
 
-    /** First what has no copy in flight, then what is overdue, each oldest first. */
+    /** First what has no copy in flight, then what may ride along or is overdue, each oldest first. */
     private List<Batch> chooseCargo() {
         List<Batch> cargo = new ArrayList<>();
         long bytes = 0;
@@ -160,8 +160,11 @@ final class Uploader {
                 bytes += batch.bytes();
             }
         }
+        hedging.sentNew(bytes, loop.nowNs());
+        boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
         for (Batch batch : unconfirmed) {
-            if (isOverdue(batch) && bytes + batch.bytes() <= tuning.objectBytes() && hedging.spend(batch.bytes())) {
+            if (bytes + batch.bytes() <= tuning.objectBytes()
+                    && ((rides && batch.copiesInFlight() == 1) || (isOverdue(batch) && hedging.spend(batch.bytes())))) {
                 cargo.add(batch);
                 bytes += batch.bytes();
             }

@@ -9,6 +9,7 @@ final class Tunings {
             440,
             Duration.ofMillis(17),
             Duration.ofMillis(200),
+            50_000,
             Duration.ofMillis(40),
             1.0,
             1 << 20,
@@ -19,11 +20,13 @@ final class Tunings {
 
     private Tunings() {}
 
+    /** The load up to which batches ride twice shrinks in proportion. */
     static ObjectTuning withObjectBytes(ObjectTuning tuning, int bytes) {
         return new ObjectTuning(
                 tuning.putsPerSecond(),
                 tuning.minFlushGap(),
                 tuning.brownout(),
+                tuning.rideBytesPerSecond() * bytes / tuning.objectBytes(),
                 tuning.carryAfter(),
                 tuning.carryRatio(),
                 tuning.memoryBytes(),

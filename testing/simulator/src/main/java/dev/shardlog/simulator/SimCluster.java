@@ -77,6 +77,7 @@ public final class SimCluster {
             440,
             Duration.ofMillis(17),
             Duration.ofMillis(200),
+            100_000,
             Duration.ofMillis(60),
             1.0,
             768 << 10,
