@@ -25,7 +25,7 @@ final class Messages {
      */
     record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded) {}
 
-    /** Seals a segment. A service that is not that incarnation does so by fencing it. */
+    /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
     record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}
 
     /** Where a sealed segment stops. */

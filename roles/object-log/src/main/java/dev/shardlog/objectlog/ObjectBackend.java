@@ -107,7 +107,7 @@ public final class ObjectBackend implements Backend {
         @Override
         public CompletableFuture<Long> findTail() {
             SealUploads request = new SealUploads(holder.incarnation(), segment);
-            return ask(request, ServiceLink::isAnswering, SEAL_TIMEOUT, SERVICES_TRIED)
+            return ask(request, ServiceLink::isUsable, SEAL_TIMEOUT, SERVICES_TRIED)
                     .thenApply(tail -> {
                         if (tail.equals(Tail.DEAD)) {
                             throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
@@ -123,7 +123,7 @@ public final class ObjectBackend implements Backend {
                     .thenApply(answer -> Block.split(answer.joined()));
         }
 
-        /** Turns to another service only once this one fails {@code fit}, since a seal there fences the holder. */
+        /** Turns to another service only once this one fails {@code fit}, since a seal there may fence the holder. */
         private <R> CompletableFuture<R> ask(
                 Request<R> request, Predicate<ServiceLink> fit, Duration holderTimeout, int tries) {
             List<Registry.Server> line = Heirs.of(holder.incarnation(), registry.servers());

@@ -34,7 +34,10 @@ public final class ObjectLog {
     /** Reads have their own lane, so that they leave connections for uploads. */
     private static final int PARALLEL_READS = 128;
 
+    private static final Duration HOLDER_PATIENCE = Duration.ofMillis(500);
+
     private final ServiceContext context;
+    private final Network network;
     private final Fences fences;
     private final Surveys surveys;
     private final Fetcher fetcher;
@@ -44,6 +47,7 @@ public final class ObjectLog {
     public ObjectLog(
             Loop loop, Network network, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
         context = new ServiceContext(loop, bucket, registry, presence, tuning);
+        this.network = network;
         fences = new Fences(loop, bucket, registry);
         surveys = new Surveys(context, fences);
         Store reads = context.lane(PARALLEL_READS);
@@ -99,6 +103,18 @@ public final class ObjectLog {
         if (mine || recorded.isPresent()) {
             return completedFuture(recorded.orElse(new Tail(confirmed)));
         }
+        // The asker may be the one that is cut off, and a fence ends every segment of the holder.
+        return context.registry().servers().stream()
+                .filter(server -> server.incarnation() == request.incarnation() && Heirs.isUp(server))
+                .filter(server -> !server.name().equals(context.presence().name()))
+                .findFirst()
+                .map(holder -> network.call(holder.address(), request, HOLDER_PATIENCE)
+                        .exceptionallyCompose(silence -> sealByFence(request)))
+                .orElseGet(() -> sealByFence(request));
+    }
+
+    private CompletableFuture<Tail> sealByFence(SealUploads request) {
+        SegmentId segment = request.segment();
         // A segment that ends meanwhile may lose its shared objects, so its record takes precedence.
         return surveys.of(request.incarnation())
                 .recoverTail(segment)

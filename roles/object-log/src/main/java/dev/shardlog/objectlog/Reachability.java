@@ -24,11 +24,6 @@ final class Reachability {
         return pulsesOwed > 0;
     }
 
-    /** Whether it answers now, however lately it was silent. */
-    boolean isAnswering() {
-        return !isSilent() || (quietTicks < TICKS_UNTIL_SILENT && refusals < REFUSALS_UNTIL_SILENT);
-    }
-
     /** Whether it answers and can reach the store. */
     boolean isWell() {
         return !isSilent() && !stalled;

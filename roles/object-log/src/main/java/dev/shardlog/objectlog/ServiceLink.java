@@ -48,6 +48,7 @@ final class ServiceLink {
     private List<SegmentId> closed = new ArrayList<>();
     private Registry.@Nullable Server server;
     private long inFlightBytes;
+    private long headwayNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private boolean backingOff;
     private boolean over;
@@ -64,9 +65,9 @@ final class ServiceLink {
         return !over && !reachability.isSilent();
     }
 
-    /** Whether it is worth asking for a seal, which anywhere else would fence it. */
-    boolean isAnswering() {
-        return !over && reachability.isAnswering();
+    /** When the service last confirmed a block of any segment. */
+    long headwayNs() {
+        return headwayNs;
     }
 
     boolean isWell() {
@@ -207,6 +208,9 @@ final class ServiceLink {
 
     private void apply(List<Sent> sent, Progress progress) {
         reachability.heard();
+        if (progress.durable().length > 0) {
+            headwayNs = loop.nowNs();
+        }
         forEach(sent, progress.crowded(), block -> block.appender().markFull());
         forEach(sent, progress.durable(), block -> block.appender().confirm(block.next()));
         forEach(sent, progress.durable(), block -> block.appender().report());

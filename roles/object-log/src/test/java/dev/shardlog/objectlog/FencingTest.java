@@ -25,10 +25,12 @@ class FencingTest {
     private final Scene scene = new Scene(2, Tunings.SMALL);
     private final TestAppender appender = scene.open(0);
 
+    /** From the node that asks for the seal and from the service that it turns to, but not from the writer. */
     private void hideTheHolderFromTheSealer() {
         scene.world
                 .wires()
-                .drop(message -> message.from().equals("other") && message.to().equals("log-0"));
+                .drop(message ->
+                        !message.from().equals("writer") && message.to().equals("log-0"));
     }
 
     @Test

@@ -59,18 +59,20 @@ class PlacementTest {
     }
 
     @Test
-    void aNodeThatWasCutOffDoesNotFenceTheServiceThatItMissed() {
-        TestAppender appender = scene.open(0);
-        scene.write(3, appender);
-        var cut = scene.world.wires().drop(message -> message.to().equals("log-0"));
-        scene.otherNode.detach(scene.loglet(appender).read(0, 3, 1));
-        scene.until("suspicion", () -> !scene.other.place(0).equals(scene.writer.place(0)));
-        cut.lift();
-        scene.pass(500);
-        assertThat(scene.other.place(0)).as("it is not yet forgiven").isNotEqualTo(scene.writer.place(0));
+    void aNodeThatIsCutOffFromALiveServiceDoesNotGetItFenced() {
+        TestAppender sealed = scene.open(0);
+        TestAppender bystander = scene.open(3);
+        scene.write(3, sealed, bystander);
+        var cut = scene.world
+                .wires()
+                .drop(message -> message.from().equals("other") && message.to().equals("log-0"));
 
-        assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
+        assertThat(scene.sealAndFindTail(sealed)).isEqualTo(3);
+        assertThat(cut.hits()).isPositive();
         assertThat(scene.bucket.keys("fences/")).isEmpty();
+        sealed.appendBlocks(1);
+        scene.write(1, bystander);
+        assertThat(sealed.broken()).isNotNull();
     }
 
     @Test

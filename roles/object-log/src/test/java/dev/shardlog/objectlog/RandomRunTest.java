@@ -191,7 +191,7 @@ class RandomRunTest {
                     world.after(
                             period,
                             world.wires()
-                                    .drop(message -> message.from().equals("other")
+                                    .drop(message -> !message.from().equals("writer")
                                             && message.to().equals(name))::lift);
                 case 4 -> {
                     scene.registry.cutOff(name);
