@@ -86,6 +86,10 @@ final class OpenSegment implements Loglet.Listener {
         return appender.isFull();
     }
 
+    boolean isFailing() {
+        return appender.isFailing();
+    }
+
     boolean isBroken() {
         return broken;
     }

@@ -334,6 +334,10 @@ public final class ShardLog {
         return requireNonNull(current).isFull();
     }
 
+    public boolean isSegmentFailing() {
+        return requireNonNull(current).isFailing();
+    }
+
     public long segmentBytes() {
         return requireNonNull(current).bytes();
     }

@@ -46,6 +46,11 @@ public interface Loglet {
             return Long.MIN_VALUE;
         }
 
+        /** Whether its servers seem unable to confirm more, so that the segment had better end at once. */
+        default boolean isFailing() {
+            return false;
+        }
+
         /** Stops resending and reporting, and offers the backend a seal without waiting for its answer. */
         void close();
     }

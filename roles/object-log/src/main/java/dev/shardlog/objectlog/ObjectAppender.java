@@ -53,6 +53,16 @@ final class ObjectAppender implements Loglet.Appender {
         return full;
     }
 
+    @Override
+    public boolean isFailing() {
+        return !link.isWell();
+    }
+
+    @Override
+    public long headwayNs() {
+        return link.headwayNs();
+    }
+
     void markFull() {
         full = true;
     }

@@ -26,6 +26,7 @@ final class OwnedShard {
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
+    private @Nullable LeadIn leadIn;
     private String waitingFor = "its last backend to seal it and give back its tail";
     private boolean closed;
     private String watchedBackend = "";
@@ -54,6 +55,19 @@ final class OwnedShard {
         log = started;
         homeless = false;
         waitingFor = "its first link";
+    }
+
+    @Nullable
+    LeadIn leadIn() {
+        return leadIn;
+    }
+
+    /** Ends any lead-in, and begins to feed this one. */
+    void lead(@Nullable LeadIn next) {
+        if (leadIn != null) {
+            leadIn.end();
+        }
+        leadIn = next;
     }
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
@@ -110,8 +124,14 @@ final class OwnedShard {
         return stalledTicks;
     }
 
+    /** What {@link #watch} last returned. */
+    int stalledTicks() {
+        return stalledTicks;
+    }
+
     void close() {
         closed = true;
+        lead(null);
         parked.forEach(waiting -> waiting.reply().refuse(waiting.place(), Verdict.MOVED));
         if (log != null) {
             log.close();

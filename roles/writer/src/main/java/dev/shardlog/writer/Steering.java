@@ -29,13 +29,27 @@ final class Steering {
 
     private static final Duration ROLL_PUT_OFF = Duration.ofSeconds(30);
 
+    /** A round of all lead-ins together copies at most one part in this many of what may be unreleased. */
+    private static final int LEAD_IN_PARTS = 6;
+
+    /** About as long as a cold path would keep a write waiting. */
+    private static final int URGENT_TICKS = 5;
+
     private final Loop loop;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
     private final Fallback fallback;
     private final WriterTuning tuning;
+    private final Runnable steerSoon;
 
-    Steering(Loop loop, Metadata metadata, Function<String, Backend> backends, Fallback fallback, WriterTuning tuning) {
+    Steering(
+            Loop loop,
+            Metadata metadata,
+            Function<String, Backend> backends,
+            Fallback fallback,
+            WriterTuning tuning,
+            Runnable steerSoon) {
+        this.steerSoon = steerSoon;
         this.fallback = fallback;
         this.loop = loop;
         this.metadata = metadata;
@@ -67,7 +81,8 @@ final class Steering {
         return fallback.standingOf(backend) == Fallback.Standing.TRUSTED;
     }
 
-    void steer(ShardLog log) {
+    /** The shard is one of {@code among} that this writer owns. */
+    void steer(OwnedShard owned, ShardLog log, int among) {
         if (!log.canCut()) {
             return;
         }
@@ -78,12 +93,34 @@ final class Steering {
         if (!wanted.get().equals(Destination.of(log.segment()))
                 || (log.isBroken() && loop.hasElapsed(log.segmentOpenedNs(), MIN_AGE_WHEN_BROKEN))) {
             // A bridge needs both segments, so with no metadata store to end it, a working segment is better kept.
-            if (log.isBroken() || metadata.reachable()) {
+            if (log.isBroken()
+                    || (metadata.reachable() && (isUrgent(owned, log) || hasLedIn(owned, log, wanted.get(), among)))) {
+                owned.lead(null);
                 log.cut(wanted.get());
             }
-        } else if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable()) {
-            log.roll();
+        } else {
+            owned.lead(null);
+            if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable()) {
+                log.roll();
+            }
         }
+    }
+
+    /** Whether writes would wait longer by staying than by moving to a cold place. */
+    private boolean isUrgent(OwnedShard owned, ShardLog log) {
+        return owned.stalledTicks() >= URGENT_TICKS
+                || log.isSegmentFailing()
+                || !isTrusted(log.segment().backend());
+    }
+
+    private boolean hasLedIn(OwnedShard owned, ShardLog log, Destination to, int among) {
+        LeadIn leadIn = owned.leadIn();
+        if (leadIn == null || !leadIn.destination.equals(to)) {
+            long roundBytes = tuning.unreleasedBytes() / LEAD_IN_PARTS / among;
+            leadIn = new LeadIn(loop, backends.apply(to.backend()), to, log.newSegmentId(), roundBytes, steerSoon);
+            owned.lead(leadIn);
+        }
+        return leadIn.isOver();
     }
 
     private boolean isDueToRoll(ShardLog log) {

@@ -86,13 +86,13 @@ public final class Writer {
         this.backends = backends;
         this.fallback = new Fallback(loop, backend -> probe(backend, Fallback.SILENT_AFTER));
         this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));
-        this.steering = new Steering(loop, metadata, backends, fallback, tuning);
+        this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
+        this.steering = new Steering(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
         this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
-        this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         network.serveInParts(Append.class, intake::append);
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);
@@ -218,7 +218,7 @@ public final class Writer {
             ShardLog log = shard.writableLog();
             if (log != null) {
                 log.tidy();
-                steering.steer(log);
+                steering.steer(shard, log, shards.all().size());
                 shard.meter = meters.of(log.segment().backend());
             }
         }
@@ -262,6 +262,11 @@ public final class Writer {
         public void released(ShardLog log, Batch batch) {
             releasedWrites += batch.block().span();
             cache.add(log.shard(), batch);
+            OwnedShard owned = shards.get(log.shard());
+            LeadIn leadIn = owned == null ? null : owned.leadIn();
+            if (leadIn != null) {
+                leadIn.copy(batch.block());
+            }
             tails.mayHaveNews();
         }
 
