@@ -33,5 +33,10 @@
       <artifactId>selenium-chrome-driver</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

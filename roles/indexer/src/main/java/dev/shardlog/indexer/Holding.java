@@ -208,6 +208,10 @@ final class Holding {
         return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
     }
 
+    boolean isIdle() {
+        return idle;
+    }
+
     boolean isServing() {
         return replica != null && replica.lag().hasCaughtUp();
     }

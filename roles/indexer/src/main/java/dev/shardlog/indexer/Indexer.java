@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.indexer.files.PageCache;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
@@ -31,6 +32,7 @@ import java.util.stream.IntStream;
 public final class Indexer {
     private static final Duration TICK = Duration.ofMillis(200);
     private static final Duration PASS_PERIOD = Duration.ofSeconds(1);
+    private static final String WARMING = "warming up";
 
     private final Surroundings around;
     private final Presence presence;
@@ -40,6 +42,8 @@ public final class Indexer {
     private final Map<Integer, Holding> byShard = new HashMap<>();
 
     private boolean passing;
+    private boolean warm = true;
+    private boolean closed;
 
     public Indexer(
             Loop loop,
@@ -86,9 +90,25 @@ public final class Indexer {
         loop.every(PASS_PERIOD, this::pass);
     }
 
+    /** Until then it is not ready, and leaves searches to other replicas if they can take them. */
+    public Indexer holdBackUntil(CompletableFuture<Done> warmedUp) {
+        warm = false;
+        around.loop().after(warmedUp, () -> warm = true);
+        return this;
+    }
+
+    /** Lets go of every partition, and completes when their files are deleted. */
+    public CompletableFuture<Done> close() {
+        closed = true;
+        everHeld.values().forEach(holding -> holding.hold(false));
+        return everHeld.values().stream().allMatch(Holding::isIdle)
+                ? Done.now()
+                : around.loop().sleep(TICK).thenCompose(woken -> close());
+    }
+
     private void tick() {
         ClusterState state = around.metadata().state();
-        if (!state.isCreated()) {
+        if (closed || !state.isCreated()) {
             return;
         }
         follow(state);
@@ -107,7 +127,7 @@ public final class Indexer {
                 .map(Holding::waitingFor)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
-                .orElse("");
+                .orElse(warm ? "" : WARMING);
         presence.report(new Condition(waitingFor, figures));
     }
 
@@ -137,6 +157,9 @@ public final class Indexer {
     }
 
     private CompletableFuture<List<Replica>> searchable(List<Messages.Target> targets, boolean evenIfLagging) {
+        if (!warm && !evenIfLagging) {
+            throw Failure.retryable(around.name() + " is " + WARMING);
+        }
         List<Replica> replicas = targets.stream()
                 .map(target -> holding(target.partition()).searchable(evenIfLagging))
                 .toList();

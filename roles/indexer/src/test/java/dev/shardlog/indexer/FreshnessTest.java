@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.search.JsonReply;
 import dev.shardlog.search.SearchParameters;
@@ -46,6 +47,23 @@ class FreshnessTest {
         assertThat(counts)
                 .allSatisfy(count ->
                         assertThat(rig.await(count).get("count").intValue()).isOne());
+    }
+
+    @Test
+    void aReplicaThatWarmsUpIsNotReadyAndAnswersOnlyIfNoOtherCan() {
+        CompletableFuture<Done> warm = new CompletableFuture<>();
+        rig.indexers.get("indexer-1").holdBackUntil(warm);
+        rig.world.runFor(Duration.ofSeconds(1));
+        assertThat(rig.conditions.get("indexer-1").waitingFor()).isEqualTo("warming up");
+
+        rig.nodes.get("indexer-2").pause();
+        CompletableFuture<JsonReply> count = rig.client.searching().count("shop", SearchParameters.NONE, new byte[0]);
+        rig.world.runFor(Duration.ofMillis(90));
+        assertThat(count).isNotDone();
+        assertThat(rig.await(count).get("count").intValue()).isOne();
+
+        warm.complete(Done.DONE);
+        rig.awaitReady();
     }
 
     @Test

@@ -53,6 +53,7 @@ final class Rig {
     final Map<String, Condition> conditions = new TreeMap<>();
     final Map<String, SimNode> nodes = new TreeMap<>();
     final Map<String, MemoryFolders> disks = new TreeMap<>();
+    final Map<String, Indexer> indexers = new TreeMap<>();
     final Model model = new Model();
     final SearchClient client;
     final IndexClient indexes;
@@ -119,7 +120,7 @@ final class Rig {
                 conditions.put(name, condition);
             }
         };
-        var _ = new Indexer(
+        Indexer indexer = new Indexer(
                 node,
                 node.network(),
                 new FakeMetadata(this, node),
@@ -128,6 +129,7 @@ final class Rig {
                 bucket.view(node),
                 disk,
                 tuning);
+        indexers.put(name, indexer);
     }
 
     ClusterState commit(Command command) {

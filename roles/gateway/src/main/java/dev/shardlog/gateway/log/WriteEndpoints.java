@@ -41,20 +41,31 @@ public final class WriteEndpoints {
                 Replies.ok(Map.of("producer", ProducerId.issue(loop).toString())));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    public // The second stage unwraps the inner future.
-    CompletableFuture<Reply> append(ApiCall call) {
+    @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
+    public CompletableFuture<Reply> append(ApiCall call) {
+        long arrivedNs = loop.nowNs();
         String index = call.index();
         if (Names.isAlias(metadata.state(), index)) {
             throw Failure.invalid("[" + index
                     + "] is an alias, and _append needs an index, because a resend must go where its original went");
         }
         return offload.run(call.body().length, () -> {
+                    patienceLeft(arrivedNs);
                     AppendRequest request = AppendRequest.parse(index, call.body());
-                    return cluster.append(request.producer(), request.sequence(), request.writes(), PATIENCE);
+                    return cluster.append(
+                            request.producer(), request.sequence(), request.writes(), patienceLeft(arrivedNs));
                 })
                 .thenCompose(Function.identity())
                 .thenCompose(
                         acks -> offload.run((long) ACK_BYTES * acks.size(), () -> Replies.ok(Map.of("acks", acks))));
+    }
+
+    /** Waiting for a lane and parsing count too. A request that has no time left is refused, so the queue drains. */
+    private Duration patienceLeft(long arrivedNs) {
+        Duration left = PATIENCE.minusNanos(loop.nowNs() - arrivedNs);
+        if (!left.isPositive()) {
+            throw Failure.retryable("the node was too busy to read the request in time");
+        }
+        return left;
     }
 }

@@ -4,12 +4,14 @@ import dev.shardlog.gateway.Gateway;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
+import dev.shardlog.node.warmup.WarmUp;
 
 /** The HTTP API of a writer or an indexer. It has a loop and connections of its own, so that reads never slow writes. */
 final class GatewayPart {
     private GatewayPart() {}
 
-    static HttpServer start(Node node) {
+    /** Listens only once its code is loaded. Until then a client is refused at once, and tries another node. */
+    static HttpServer start(Node node, WarmUp warmUp) {
         Host host = node.newHost("http");
         Gateway gateway = host.build(() -> Gateway.connect(
                 host.loop(),
@@ -18,6 +20,7 @@ final class GatewayPart {
                 new Backends(host),
                 node.config().name(),
                 node.secrets().token()));
+        warmUp.loadCode();
         return new HttpServer(
                 host.eventLoop(),
                 node.config().httpListenAddress(),

@@ -6,18 +6,18 @@ import dev.shardlog.indexer.IndexerTuning;
 import dev.shardlog.indexer.LogSource;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
+import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Done;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
-/** An indexer, with the HTTP API beside it. */
+/** An indexer, with the HTTP API beside it. It catches up with the log while it warms up. */
 final class IndexerRole {
     /** A get of a document that was just written waits about this long; a shorter pace costs the writers more. */
     private static final Duration READ_PACE = Duration.ofMillis(10);
-
-    /** It advises a module for vector search, which is not used. The field keeps its level from being collected. */
-    private static final Logger VECTOR_ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
 
     /** It warns on each start about vector search, which is not used. Held here, or its level would be collected. */
     private static final Logger VECTOR_LOG = Logger.getLogger("org.apache.lucene.internal.vectorization");
@@ -25,19 +25,24 @@ final class IndexerRole {
     private IndexerRole() {}
 
     static void start(Node node, Host host) {
-        VECTOR_ADVICE.setLevel(Level.SEVERE);
         VECTOR_LOG.setLevel(Level.SEVERE);
-        GatewayPart.start(node);
         Runtime jvm = Runtime.getRuntime();
+        CompletableFuture<Done> warm = new CompletableFuture<>();
         host.build(() -> new Indexer(
-                host.loop(),
-                host.network(),
-                host.metadata(),
-                host.presence(),
-                LogSource.of(
-                        new LogReader(host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
-                host.bucket(),
-                IndexFolders.under(node.folder()),
-                IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors())));
+                        host.loop(),
+                        host.network(),
+                        host.metadata(),
+                        host.presence(),
+                        LogSource.of(new LogReader(
+                                host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
+                        host.bucket(),
+                        IndexFolders.under(node.folder()),
+                        IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors()))
+                .holdBackUntil(warm));
+        try (WarmUp warmUp = new WarmUp(node.folder().resolve("warm-up"))) {
+            GatewayPart.start(node, warmUp);
+            warmUp.compileCode();
+            host.loop().execute(() -> warm.complete(Done.DONE));
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.shardlog.node.roles;
 
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
+import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
 
@@ -10,7 +11,9 @@ final class WriterRole {
     private WriterRole() {}
 
     static void start(Node node, Host host) {
-        GatewayPart.start(node);
+        try (WarmUp warmUp = new WarmUp(null)) {
+            GatewayPart.start(node, warmUp);
+        }
         host.build(() -> new Writer(
                 host.loop(),
                 host.network(),

@@ -1,4 +1,4 @@
-package dev.shardlog.bench.nodes;
+package dev.shardlog.node;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class Folders {
     private Folders() {}
 
-    static void copy(Path from, Path to) throws IOException {
+    public static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(requireNonNull(to.getParent()));
         try (Stream<Path> paths = Files.walk(from)) {
             for (Path path : paths.toList()) {

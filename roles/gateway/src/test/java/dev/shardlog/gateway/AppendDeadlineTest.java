@@ -1,0 +1,58 @@
+package dev.shardlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.log.WriteEndpoints;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Principal;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The 2 s in which an append is answered count from its arrival. */
+class AppendDeadlineTest {
+    private static final String LARGE = """
+            {"producer": "0123456789abcdef0123456789abcdef", "sequence": 1,
+             "writes": [{"op": "upsert", "id": "a", "doc": {"a": "%s"}}]}""".formatted("x".repeat(100_000));
+
+    private final World world = new World(1);
+    private final SimNode node = world.start("gateway");
+    private final FakeCluster cluster = new FakeCluster(node);
+
+    private Reply appendWithLanesStalledFor(Duration stall) {
+        cluster.create(0);
+        CompletableFuture<Reply> reply = new WriteEndpoints(node, cluster, cluster, new Offload(node))
+                .append(new ApiCall(
+                        Principal.CLUSTER,
+                        Map.of("{index}", "things"),
+                        Map.of(),
+                        EmptyHttpHeaders.INSTANCE,
+                        LARGE.getBytes(UTF_8)));
+        node.pause();
+        world.after(stall, node::resume);
+        return world.await(reply);
+    }
+
+    @Test
+    void theWaitForALaneIsTakenFromTheWaitForTheLog() {
+        assertThat(appendWithLanesStalledFor(Duration.ofSeconds(1)).status()).isEqualTo(200);
+        assertThat(cluster.lastPatience).isLessThanOrEqualTo(Duration.ofMillis(800));
+    }
+
+    @Test
+    void aRequestWithNoTimeLeftIsRefusedUnread() {
+        assertThatThrownBy(() -> appendWithLanesStalledFor(Duration.ofMillis(1900)))
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.RETRYABLE));
+        assertThat(cluster.logged()).isEmpty();
+    }
+}

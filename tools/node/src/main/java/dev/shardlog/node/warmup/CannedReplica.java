@@ -1,0 +1,53 @@
+package dev.shardlog.node.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.runtime.Network;
+import dev.shardlog.search.Document;
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.Outcome;
+import dev.shardlog.search.query.Aggregation;
+import dev.shardlog.search.query.Key;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.Statistics;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** Answers in an indexer's place, so that a writer can warm its gateway without loading Lucene. */
+final class CannedReplica {
+    private static final Document DOCUMENT = new Document("1", 1, 1, "{\"title\":\"kettle\"}".getBytes(UTF_8));
+    private static final Statistics STATISTICS = new Statistics(
+            Map.of("title", new Statistics.Size(1, 1)),
+            Map.of("title", Map.of("kettle", 1L)),
+            Map.of("kettle", List.of(new Statistics.Spelling("kettle", 1))));
+    private static final Aggregation.Partial NO_BUCKETS =
+            new Aggregation.Partial(List.of(), 0, 0, new Aggregation.Summary(1, 1, 1, 1));
+
+    private CannedReplica() {}
+
+    static void serveOn(Network network) {
+        network.serve(Messages.GetDocument.class, get -> completedFuture(new Messages.Found(true, DOCUMENT)));
+        network.serve(Messages.SurveyPartitions.class, survey -> completedFuture(STATISTICS));
+        network.serve(Messages.SearchPartitions.class, asked -> completedFuture(find(asked.search())));
+        network.serve(Messages.GetOutcomes.class, asked -> {
+            int writes = asked.partitions().stream()
+                    .mapToInt(places -> places.shards().length)
+                    .sum();
+            Outcome updated = new Outcome(Outcome.Kind.UPDATED, 1, 1, Outcome.NO_DETAIL);
+            return completedFuture(new Messages.Outcomes(Outcome.encode(Collections.nCopies(writes, updated))));
+        });
+    }
+
+    private static Messages.Parts find(Search search) {
+        Messages.Hit hit = new Messages.Hit(1, Collections.nCopies(search.sort().size(), Key.of(1)), DOCUMENT);
+        return new Messages.Parts(List.of(new Messages.Part(
+                0,
+                search.top(),
+                true,
+                1,
+                Collections.nCopies(search.top(), hit),
+                Collections.nCopies(search.aggregations().size(), NO_BUCKETS))));
+    }
+}

@@ -1,0 +1,151 @@
+package dev.shardlog.node.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.host.HttpServer.Call;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Loop;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The warm-up's requests: a shop's writes and queries, over a made-up catalog. Single quotes stand for double ones. */
+final class Script {
+    private static final int PRODUCTS = 20_000;
+    private static final int WORDS = 2000;
+    private static final int CATEGORIES = 20;
+    private static final int BATCH = 40;
+    private static final int QUERIES_PER_ROUND = 8;
+
+    private final Loop loop;
+    private final List<Supplier<Call>> rarer = List.of(
+            () -> call("POST /shop/_bulk", several("", n -> bulkItem())),
+            () -> call("POST /shop/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
+            () -> call("POST /shop/_count", "{" + match() + "}"),
+            () -> search(match() + ",'sort':[{'price':'asc'}]"),
+            () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},'p':{'stats':{'field':'price'}}}"),
+            () -> search("'query':{'match_phrase':{'about':'" + words(2) + "'}}"),
+            () -> search("'query':{'match':{'title':{'query':'" + words(1) + "','fuzziness':1}}}"),
+            () -> search("'query':{'range':{'stock':{'gte':" + draw(100) + "}}}"));
+
+    Script(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Starts by creating the index. */
+    List<Call> eachKind() {
+        Stream<Call> opening = Stream.of(
+                call("POST /_log/producers", ""),
+                call(
+                        "PUT /shop",
+                        "{'mappings':{'properties':{'title':{'type':'text'},'about':{'type':'text'},"
+                                + "'category':{'type':'keyword'},'price':{'type':'double'},'stock':{'type':'long'}}}}"),
+                append(),
+                call("PUT /shop/_doc/1", product()),
+                call("POST /shop/_refresh", ""),
+                call("GET /shop/_doc/1", ""),
+                search(match()),
+                search(filter()),
+                call("GET /_log/shards/0/records?from=0&limit=10", ""),
+                call("GET /_log/shards", ""),
+                call("GET /_log/routes", ""),
+                call("GET /_log/consumers", ""),
+                call("GET /_cluster/health", ""),
+                call("GET /metrics", ""));
+        return Stream.concat(opening, rarer.stream().map(Supplier::get)).toList();
+    }
+
+    /** Mostly the commonest requests, as a real node gets them. */
+    List<Call> round() {
+        List<Call> calls =
+                new ArrayList<>(List.of(append(), rarer.get(draw(rarer.size())).get()));
+        for (int i = 0; i < QUERIES_PER_ROUND; i++) {
+            calls.add(call("GET /shop/_doc/" + id(), ""));
+            calls.add(search(match()));
+            calls.add(search(filter()));
+        }
+        return calls;
+    }
+
+    private Call append() {
+        String writes = several(",", n -> "{'id':'" + id() + "'," + write() + "}");
+        return call(
+                "POST /shop/_append",
+                "{'producer':'" + ProducerId.issue(loop) + "','sequence':1,'writes':[" + writes + "]}");
+    }
+
+    private String write() {
+        return switch (draw(8)) {
+            case 0 -> "'op':'delete'";
+            case 1 -> "'op':'add','doc':{'stock':-1}";
+            case 2, 3 -> "'op':'set','doc':{" + numbers() + "}";
+            default -> "'op':'upsert','doc':" + product();
+        };
+    }
+
+    private String bulkItem() {
+        return draw(2) == 0
+                ? "{'index':{'_id':'" + id() + "'}}\n" + product() + "\n"
+                : "{'update':{'_id':'" + id() + "'}}\n{'doc':{" + numbers() + "}}\n";
+    }
+
+    private String product() {
+        return "{'title':'" + words(4 + draw(8)) + "','about':'" + words(draw(20)) + "','category':'c"
+                + draw(CATEGORIES) + "'," + numbers() + "}";
+    }
+
+    private String numbers() {
+        return "'price':" + draw(50_000) / 100.0 + ",'stock':" + draw(100);
+    }
+
+    private String match() {
+        return "'query':{'match':{'title':'" + words(1 + draw(3)) + "'}}";
+    }
+
+    private String filter() {
+        int least = draw(400);
+        return "'query':{'bool':{'filter':[{'term':{'category':'c" + draw(CATEGORIES)
+                + "'}},{'range':{'price':{'gte':" + least + ",'lt':" + (least + 1 + draw(200))
+                + "}}},{'range':{'stock':{'gt':0}}}]}}";
+    }
+
+    private static Call search(String members) {
+        return call("POST /shop/_search", "{" + members + "}");
+    }
+
+    private String words(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> Integer.toString(1_000_003 * skewed(WORDS), Character.MAX_RADIX))
+                .collect(Collectors.joining(" "));
+    }
+
+    private static String several(String between, IntFunction<String> each) {
+        return IntStream.range(0, BATCH).mapToObj(each).collect(Collectors.joining(between));
+    }
+
+    private int id() {
+        return draw(2) == 0 ? draw(PRODUCTS) : skewed(PRODUCTS);
+    }
+
+    private int skewed(int bound) {
+        return (int) Math.pow(bound, loop.random().nextDouble());
+    }
+
+    private int draw(int bound) {
+        return loop.random().nextInt(bound);
+    }
+
+    private static Call call(String route, String body) {
+        String[] words = route.split(" ", 2);
+        return new Call(
+                words[0],
+                words[1],
+                new DefaultHttpHeaders().set("Authorization", "Bearer " + ToyCluster.TOKEN),
+                body.replace('\'', '"').getBytes(UTF_8));
+    }
+}

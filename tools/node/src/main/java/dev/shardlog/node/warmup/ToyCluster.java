@@ -1,0 +1,111 @@
+package dev.shardlog.node.warmup;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.gateway.Gateway;
+import dev.shardlog.indexer.IndexFolders;
+import dev.shardlog.indexer.Indexer;
+import dev.shardlog.indexer.IndexerTuning;
+import dev.shardlog.indexer.LogSource;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.writer.Writer;
+import dev.shardlog.writer.WriterTuning;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A real gateway, writer and indexers on one loop, with stand-ins for the rest. No shard is on both indexers. */
+final class ToyCluster {
+    static final String TOKEN = "warm-up";
+
+    private static final String BACKEND = "memory";
+    private static final String WRITER = "warm-up-writer";
+    private static final List<String> INDEXERS = List.of("warm-up-indexer-1", "warm-up-indexer-2");
+    private static final int SHARDS = 4;
+    private static final IndexerTuning SMALL = new IndexerTuning(Duration.ofMillis(300), 4 << 20, 8 << 20, 2, 1 << 20);
+
+    private final Loop loop;
+    private final LocalNetwork network;
+    private final MetadataClient metadata;
+    private final Function<String, Backend> backends;
+    private final List<Indexer> indexers = new ArrayList<>();
+
+    final Gateway gateway;
+
+    /** @param folder for the indexers' files; with none, they are stand-ins too */
+    ToyCluster(Loop loop, @Nullable Path folder) {
+        Address store = addressOf("warm-up-metadata");
+        Backend backend = new ForgetfulBackend(loop);
+        this.loop = loop;
+        this.network = new LocalNetwork(loop, store);
+        this.backends = name -> backend;
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        expected.put(WRITER, Role.WRITER);
+        INDEXERS.forEach(name -> expected.put(name, Role.INDEXER));
+        new LoneMetadata(loop, network)
+                .commit(new Command.Create(
+                        new Settings("warm-up", SHARDS, 1, Duration.ofDays(1).toMillis(), expected),
+                        List.of(new BackendSpec(BACKEND, Role.BROKER)),
+                        BACKEND));
+        this.metadata = new MetadataClient(loop, network, List.of(store));
+        var _ = new Writer(
+                loop,
+                network.at(addressOf(WRITER)),
+                metadata,
+                join(WRITER, Role.WRITER),
+                backends,
+                WriterTuning.DEFAULT);
+        INDEXERS.forEach(name -> startIndexer(name, folder));
+        this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN);
+    }
+
+    private void startIndexer(String name, @Nullable Path folder) {
+        Presence presence = join(name, Role.INDEXER);
+        LocalNetwork own = network.at(addressOf(name));
+        if (folder == null) {
+            CannedReplica.serveOn(own);
+            return;
+        }
+        LogSource log = LogSource.of(new LogReader(loop, own, metadata, backends, Duration.ofMillis(1)));
+        indexers.add(new Indexer(
+                loop,
+                own,
+                metadata,
+                presence,
+                log,
+                new SilentBucket(),
+                IndexFolders.under(folder.resolve(name)),
+                SMALL));
+    }
+
+    private Presence join(String name, Role role) {
+        return new Membership(loop, metadata, new Member(name, role, "", "", addressOf(name), "", 0, Liveness.UP));
+    }
+
+    private static Address addressOf(String name) {
+        return new Address(name, 1);
+    }
+
+    /** Completes when no file is open. */
+    CompletableFuture<List<Done>> close() {
+        return Futures.all(indexers.stream().map(Indexer::close).toList());
+    }
+}

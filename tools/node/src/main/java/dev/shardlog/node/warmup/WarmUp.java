@@ -1,0 +1,133 @@
+package dev.shardlog.node.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.HttpServer.Call;
+import dev.shardlog.node.Folders;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends a {@link Script} to a {@link ToyCluster}. Its methods block, each for a bounded time, and never throw: a node
+ * whose warm-up fails is only slower at first.
+ */
+public final class WarmUp implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+    private static final Duration LOAD_LIMIT = Duration.ofSeconds(15);
+    private static final Duration COMPILE_TIME = Duration.ofSeconds(4);
+    private static final Duration CLOSE_LIMIT = Duration.ofSeconds(3);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+
+    private final CompletableFuture<ToyCluster> cluster = new CompletableFuture<>();
+    private final CompletableFuture<Done> broken = new CompletableFuture<>();
+    private final EventLoop loop = new EventLoop("warm-up", broken::completeExceptionally);
+    private final Script script = new Script(loop);
+    private final @Nullable Path folder;
+    private volatile boolean wanted = true;
+
+    /** @param folder where to keep an index, which is deleted before and after; null on a node that has no indexer */
+    public WarmUp(@Nullable Path folder) {
+        this.folder = folder;
+    }
+
+    /**
+     * Sends each kind of request once. The first of a kind loads classes and builds codecs, and on the real gateway's
+     * loop that would hold up every other request and its deadline.
+     *
+     * @return whether all were answered as they should be
+     */
+    public boolean loadCode() {
+        deleteFolder();
+        return await(LOAD_LIMIT, () -> {
+            cluster.complete(new ToyCluster(loop, folder));
+            CompletableFuture<?> sent = Done.now();
+            for (Call call : script.eachKind()) {
+                sent = sent.thenCompose(before -> send(call));
+            }
+            return sent;
+        });
+    }
+
+    /** Repeats the common requests for a few seconds, if the JVM has an optimising compiler to profit from that. */
+    public void compileCode() {
+        String tiers = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue();
+        if (tiers.equals("4") && wanted) {
+            await(COMPILE_TIME.plus(CLOSE_LIMIT), () -> repeat(loop.nowNs(), new CompletableFuture<>()));
+        }
+    }
+
+    private CompletableFuture<Done> repeat(long startNs, CompletableFuture<Done> ended) {
+        if (loop.hasElapsed(startNs, COMPILE_TIME)) {
+            ended.complete(Done.DONE);
+        } else {
+            List<CompletableFuture<Done>> round =
+                    script.round().stream().map(this::send).toList();
+            loop.when(Futures.all(round), sent -> loop.detach(repeat(startNs, ended)), ended::completeExceptionally);
+        }
+        return ended;
+    }
+
+    private CompletableFuture<Done> send(Call call) {
+        return loop.retry(
+                RETRY_PAUSE,
+                () -> wanted,
+                () -> cluster.join().gateway.answer(call).thenApply(reply -> {
+                    if (reply.status() < 300 || reply.status() == 404) {
+                        return Done.DONE;
+                    }
+                    throw new Failure(
+                            reply.status() == 503 ? Failure.Kind.RETRYABLE : Failure.Kind.INVALID,
+                            call.uri() + ": " + new String(reply.body(), UTF_8));
+                }));
+    }
+
+    private boolean await(Duration limit, Supplier<CompletableFuture<?>> step) {
+        try {
+            CompletableFuture.anyOf(broken, Done.now().thenComposeAsync(begun -> step.get(), loop))
+                    .get(limit.toMillis(), TimeUnit.MILLISECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException | InterruptedException trouble) {
+            if (wanted) {
+                LOG.warn("the warm-up ended early, so the first requests may be slow: {}", trouble.toString());
+            }
+            wanted = false;
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        wanted = false;
+        await(CLOSE_LIMIT, () -> cluster.thenCompose(ToyCluster::close));
+        loop.close();
+        deleteFolder();
+    }
+
+    private void deleteFolder() {
+        try {
+            if (folder != null) {
+                Folders.delete(folder);
+            }
+        } catch (UncheckedIOException trouble) {
+            LOG.warn("cannot delete {}: {}", folder, trouble.toString());
+        }
+    }
+}
