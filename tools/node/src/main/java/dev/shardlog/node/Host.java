@@ -71,7 +71,8 @@ public final class Host {
     public MetadataClient metadata() {
         if (metadata == null) {
             metadata = sibling == null
-                    ? new MetadataClient(loop, network, List.copyOf(node.config().metadata().values()))
+                    ? new MetadataClient(
+                            loop, network, List.copyOf(node.config().metadata().values()))
                     : new MetadataClient(loop, network, sibling);
         }
         return metadata;
