@@ -25,6 +25,7 @@ final class Preflight {
         scenario.keys().hot().forEach(hot -> hot.shards().within(shards));
         Optional.ofNullable(scenario.keys().quiet())
                 .ifPresent(quiet -> quiet.shards().within(shards));
+        scenario.consumers().forEach(consumer -> consumer.shardsWithin(shards));
         if (!indexed && scenario.queries() != null && scenario.queries().rate().peak() > 0) {
             throw Failure.invalid("the scenario has queries, but the cluster has no indexers");
         }

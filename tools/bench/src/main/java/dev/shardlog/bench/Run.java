@@ -91,7 +91,7 @@ public final class Run {
         meeting = new Meeting(stage);
         timeline =
                 new Timeline(stage, switches, site.nodes().map(nodes -> new Faults(stage, nodes, switches, traffic)));
-        checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of()), auditor);
+        checker = new Follower(stage, new Scenario.Reader("verdict-checker", 0, List.of(), null), auditor);
     }
 
     /** The index that a run writes. On a cluster that others may use, each run has a new one. */

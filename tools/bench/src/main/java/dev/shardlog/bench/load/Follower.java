@@ -22,11 +22,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A registered consumer that reads the log through the API, lags as it is told to, and commits as it goes. The parts of a run share one, and each reads its own shards. */
@@ -53,6 +55,7 @@ public final class Follower {
     private final Map<Double, Double> catchUps = new ConcurrentHashMap<>();
     private final CountDownLatch joined = new CountDownLatch(1);
     private volatile long @Nullable [] finalTails;
+    private volatile boolean registered;
     private volatile boolean stopped;
 
     /** Takes each page that a follower reads, with the hash of each write. */
@@ -75,7 +78,10 @@ public final class Follower {
     public void register() throws InterruptedException {
         Map<Integer, Long> heads =
                 Calls.insist(() -> stage.api().registerConsumer(name)).positions();
-        for (int shard : stage.ownShards()) {
+        registered = true;
+        Set<Integer> wanted = Set.copyOf(spec.shardsWithin(stage.shards()));
+        for (int shard :
+                IntStream.of(stage.ownShards()).filter(wanted::contains).toArray()) {
             History.OfShard history = stage.history().of(shard);
             long from = Math.max(history.ledger().base(), heads.getOrDefault(shard, 0L));
             readings.put(shard, new Reading(name, shard, from, history.agreement(), stage.verdict()));
@@ -120,7 +126,7 @@ public final class Follower {
 
     /** Leaves the cluster's cleanup free again, if this run registered the consumer. */
     public void unregister() {
-        if (!readings.isEmpty()) {
+        if (registered) {
             stopped = true;
             HttpApi.await(stage.api().removeConsumer(name));
         }
@@ -222,9 +228,13 @@ public final class Follower {
     }
 
     private Map<Integer, Long> positions() {
-        return readings.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, own -> own.getValue().next()));
+        return IntStream.of(stage.ownShards()).boxed().collect(Collectors.toMap(shard -> shard, this::position));
+    }
+
+    /** It keeps up with a shard that it does not read. */
+    private long position(int shard) {
+        Reading reading = readings.get(shard);
+        return reading == null ? stage.history().of(shard).ledger().ackedEnd() : reading.next();
     }
 
     private long progress() {

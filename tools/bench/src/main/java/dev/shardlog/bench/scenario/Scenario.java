@@ -6,6 +6,7 @@ import dev.shardlog.protocol.Op;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,12 +171,24 @@ public record Scenario(
         }
     }
 
-    /** An outside consumer of the log. */
-    public record Reader(String name, double joinsAtS, List<Lag> lag) {
+    /**
+     * An outside consumer of the log.
+     *
+     * @param shards the only ones that it reads and holds back; all if absent
+     */
+    public record Reader(
+            String name,
+            double joinsAtS,
+            List<Lag> lag,
+            @Nullable Shards shards) {
         public Reader {
             lag = Objects.requireNonNullElse(lag, List.of());
             Rules.that(name != null && name.matches("[\\w.-]+"), "a name of letters, digits, _, . and - is required");
             Rules.notNegative(joinsAtS, "joins_at_s");
+        }
+
+        public List<Integer> shardsWithin(int count) {
+            return shards == null ? IntStream.range(0, count).boxed().toList() : shards.within(count);
         }
     }
 
