@@ -1,7 +1,6 @@
 package dev.shardlog.client;
 
 import dev.shardlog.client.Submission.Part;
-import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
@@ -26,7 +25,7 @@ final class Lane {
      *
      * @param round how often the lane had gone back by then; refusals from earlier rounds are old news
      */
-    record Attempt(Lane lane, Part part, int round) {}
+    record Attempt(Lane lane, Shipment shipment, int round) {}
 
     final int shard;
     final Flow flow;
@@ -36,9 +35,9 @@ final class Lane {
 
     private final Loop loop;
     private final Router router;
-    private final ArrayDeque<Part> sent = new ArrayDeque<>(2);
-    private final ArrayDeque<Part> unsent = new ArrayDeque<>(2);
-    private final ArrayDeque<Part> audits = new ArrayDeque<>(0);
+    private final ArrayDeque<Shipment> sent = new ArrayDeque<>(2);
+    private final ArrayDeque<Shipment> unsent = new ArrayDeque<>(2);
+    private final ArrayDeque<Shipment> audits = new ArrayDeque<>(0);
     private ProducerId producer;
     private boolean pipelined = true;
     private long lastSequence;
@@ -61,7 +60,9 @@ final class Lane {
             lastSequence = 0;
         }
         lastUsedNs = nowNs;
-        enqueue(part, ++lastSequence, nowNs);
+        if (unsent.isEmpty() || !unsent.getLast().join(part)) {
+            enqueue(part, ++lastSequence, nowNs);
+        }
     }
 
     /** Takes the only entry of a lane whose caller does the numbering, and sends one request at a time. */
@@ -72,32 +73,36 @@ final class Lane {
     }
 
     private void enqueue(Part part, long sequence, long nowNs) {
-        part.sequence = sequence;
-        part.queuedNs = nowNs;
-        unsent.addLast(part);
+        unsent.addLast(new Shipment(part, sequence, nowNs));
         router.schedule(this);
     }
 
     /** The next entry that may be sent now, with its header filled in. */
     @Nullable
     Attempt next() {
-        Part part = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
-        if (part == null) {
+        Shipment next = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
+        if (next == null) {
             return null;
         }
-        long oldest = sent.isEmpty() ? part.sequence : Math.min(part.sequence, sent.getFirst().sequence);
-        part.entry.number(producer, part.sequence, pipelined ? (int) (part.sequence - oldest + 1) : 0);
-        if (part.firstAck() == null) {
-            flow.countAttempts(part.entry.count());
+        long oldest = sent.isEmpty() ? next.sequence : Math.min(next.sequence, sent.getFirst().sequence);
+        next.entry().number(producer, next.sequence, pipelined ? (int) (next.sequence - oldest + 1) : 0);
+        if (!next.isAcknowledged()) {
+            flow.countAttempts(next.entry().count());
         }
-        return new Attempt(this, part, round);
+        return new Attempt(this, next, round);
     }
 
-    boolean awaitsAnswer() {
-        return !sent.isEmpty();
+    /** Whether it holds anything that is not under way. */
+    boolean hasMore() {
+        return !unsent.isEmpty() || !audits.isEmpty();
     }
 
-    private @Nullable Part takeUnsent() {
+    /** When it was given the first of that. */
+    long oldestNs() {
+        return (audits.isEmpty() ? unsent : audits).getFirst().queuedNs;
+    }
+
+    private @Nullable Shipment takeUnsent() {
         while (!unsent.isEmpty() && unsent.getFirst().settled) {
             unsent.removeFirst();
         }
@@ -110,14 +115,14 @@ final class Lane {
     }
 
     void answered(Attempt attempt, Verdict verdict, long position, long timestamp) {
-        if (attempt.part().settled || flow.failure() != null) {
+        if (attempt.shipment().settled || flow.failure() != null) {
             return;
         }
         switch (verdict) {
-            case LOGGED -> logged(attempt.part(), position, timestamp);
+            case LOGGED -> logged(attempt.shipment(), position, timestamp);
             case CONFLICT ->
-                flow.fail(Failure.conflict("shard " + shard + " has a later sequence than " + attempt.part().sequence
-                        + " from this producer, or the same one with other content"));
+                flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
+                        + attempt.shipment().sequence + " from this producer, or the same one with other content"));
             case EXPIRED ->
                 flow.fail(new Failure(Failure.Kind.GONE, "shard " + shard + " no longer knows this producer"));
             case OVERLOADED ->
@@ -127,39 +132,40 @@ final class Lane {
         }
     }
 
-    private void logged(Part part, long position, long timestamp) {
-        Ack first = part.firstAck();
-        if (first != null && (first.position() != position || first.timestamp() != timestamp)) {
-            flow.fail(Failure.conflict("a resend got position " + position + " after " + first));
+    private void logged(Shipment shipment, long position, long timestamp) {
+        Failure contradiction = shipment.contradiction(position, timestamp);
+        if (contradiction != null) {
+            flow.fail(contradiction);
             return;
         }
+        boolean audited = shipment.isAcknowledged();
         double auditFraction = flow.options.auditFraction();
-        part.settled = first != null || auditFraction == 0 || loop.random().nextDouble() >= auditFraction;
-        if (!part.settled && sent.contains(part)) {
-            audits.addLast(part);
+        shipment.settled = audited || auditFraction == 0 || loop.random().nextDouble() >= auditFraction;
+        if (!shipment.settled && sent.contains(shipment)) {
+            audits.addLast(shipment);
         }
         while (!sent.isEmpty() && sent.getFirst().settled) {
             sent.removeFirst();
         }
         failures = 0;
-        if (!unsent.isEmpty() || !audits.isEmpty()) {
+        if (hasMore()) {
             router.schedule(this);
         }
-        if (first == null) {
-            part.acknowledge(position, timestamp);
-        } else {
+        if (audited) {
             flow.countAudit();
+        } else {
+            shipment.acknowledge(position, timestamp);
         }
     }
 
     void failed(Attempt attempt, Failure cause) {
-        if (attempt.round() != round || attempt.part().settled || flow.failure() != null) {
+        if (attempt.round() != round || attempt.shipment().settled || flow.failure() != null) {
             return;
         }
         ProducerOptions options = flow.options;
         if (!cause.isPassing() || (!pipelined && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
-        } else if (loop.hasElapsed(attempt.part().queuedNs, options.patience())) {
+        } else if (loop.hasElapsed(attempt.shipment().queuedNs, options.patience())) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
         } else {
             goBack();
@@ -196,8 +202,8 @@ final class Lane {
 
     void abandon(Failure cause) {
         goBack();
-        List<Part> parts = List.copyOf(unsent);
+        List<Shipment> shipments = List.copyOf(unsent);
         unsent.clear();
-        parts.forEach(part -> part.fail(cause));
+        shipments.forEach(shipment -> shipment.fail(cause));
     }
 }

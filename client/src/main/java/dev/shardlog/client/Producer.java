@@ -116,7 +116,7 @@ public final class Producer implements AutoCloseable {
         }
         long nowNs = loop.nowNs();
         for (Submission.Part part : submission.parts) {
-            flow.lane(loop, router, part.entry.shard()).add(part, nowNs);
+            flow.lane(loop, router, part.shard).add(part, nowNs);
         }
     }
 }

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * How a producer resends.
  *
- * @param timeout how long an attempt may go unanswered
+ * @param timeout how long an attempt may go unanswered, once its writer has stopped answering those sent before it
  * @param backoff the pause before a first resend; it doubles up to {@code maxBackoff}
  * @param jitter whether each pause is shortened by a random share, up to half
  * @param patience how long a write may stay unacknowledged before the producer fails for good

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Keeps a router's routes fresh by asking the writers in turn: often while it is in trouble, and seldom otherwise. */
 public final class RouteWatcher {
-    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration TICK = Duration.ofMillis(20);
     private static final Duration WHEN_CALM = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 

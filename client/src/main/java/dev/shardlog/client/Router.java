@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.Write;
@@ -34,6 +35,12 @@ public final class Router {
     /** After a round of this many lanes, the next gathers twice as long, which spares the writers half the messages. */
     private static final int BUSY_LANES = 64;
 
+    /** How many of its timeouts a call stays open for. */
+    private static final int LONGEST_TIMEOUTS = 4;
+
+    /** What a writer had no room for stays in its window this long, which paces even producers with no backoff. */
+    private static final Duration REFUSAL_COUNTS_FOR = Duration.ofMillis(200);
+
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
     private static final ProducerOptions NUMBERED = ProducerOptions.DEFAULT
@@ -42,31 +49,36 @@ public final class Router {
 
     /** One message. Its entries share a writer and a timeout. */
     private final class Call {
+        final Address writer;
         final Window window;
         final Duration timeout;
         final List<Lane.Attempt> attempts = new ArrayList<>();
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
+        Loop.Timer timer = () -> {};
 
-        Call(Window window, Duration timeout) {
+        Call(Address writer, Window window, Duration timeout) {
+            this.writer = writer;
             this.window = window;
             this.timeout = timeout;
         }
 
         void add(Lane.Attempt attempt) {
             attempts.add(attempt);
-            bytes += attempt.part().entry.size();
+            bytes += attempt.shipment().bytes();
             window.take(attempt);
         }
 
         void send() {
             ByteBuffer entries = ByteBuffer.allocate(bytes);
-            attempts.forEach(attempt -> attempt.part().entry.copyTo(entries));
+            attempts.forEach(attempt -> attempt.shipment().entry().copyTo(entries));
             sentNs = loop.nowNs();
             calls.add(this);
+            timer = loop.schedule(timeout, this::timeOut);
             loop.when(
-                    network.call(window.writer, new Append(entries.array()), timeout, this::hear),
+                    network.call(
+                            writer, new Append(entries.array()), timeout.multipliedBy(LONGEST_TIMEOUTS), this::hear),
                     answers -> {
                         hear(answers);
                         finish(Failure.unknown("part of an answer was lost"));
@@ -74,19 +86,48 @@ public final class Router {
                     this::finish);
         }
 
+        /** While the writer works through what was sent before, this is only queued, and a resend would lengthen the queue. */
+        void timeOut() {
+            long leftNs = timeout.toNanos() - (loop.nowNs() - window.movedUpNs(sentNs));
+            if (leftNs > 0) {
+                timer = loop.schedule(Duration.ofNanos(leftNs), this::timeOut);
+            } else {
+                finish(Failure.unknown(writer + " did not answer in time"));
+            }
+        }
+
+        /** An answer that comes after the timeout still saves a resend. */
         void hear(Append.Answers answers) {
+            boolean open = calls.contains(this);
+            boolean logged = false;
+            List<Lane.Attempt> refused = new ArrayList<>();
             for (int i = 0; i < answers.count(); i++) {
                 if (!answered.get(answers.entry(i))) {
                     answered.set(answers.entry(i));
                     Lane.Attempt attempt = attempts.get(answers.entry(i));
-                    release(attempt);
-                    attempt.lane().answered(attempt, answers.verdict(i), answers.position(i), answers.timestamp(i));
+                    Verdict verdict = answers.verdict(i);
+                    logged |= verdict == Verdict.LOGGED;
+                    if (open && (verdict == Verdict.OVERLOADED || verdict == Verdict.OUT_OF_ORDER)) {
+                        refused.add(attempt);
+                    } else if (open) {
+                        release(attempt);
+                    }
+                    attempt.lane().answered(attempt, verdict, answers.position(i), answers.timestamp(i));
                 }
+            }
+            if (logged) {
+                window.logged(sentNs, loop.nowNs());
+            }
+            if (!refused.isEmpty()) {
+                loop.schedule(REFUSAL_COUNTS_FOR, () -> refused.forEach(this::release));
             }
         }
 
         void finish(Failure failure) {
-            calls.remove(this);
+            timer.cancel();
+            if (!calls.remove(this)) {
+                return;
+            }
             for (Lane.Attempt attempt : unanswered()) {
                 release(attempt);
                 attempt.lane().failed(attempt, failure);
@@ -95,7 +136,7 @@ public final class Router {
 
         void release(Lane.Attempt attempt) {
             window.release(attempt);
-            if (window.hasLanesToLetIn()) {
+            if (window.isWaitedFor()) {
                 flush.request();
             }
         }
@@ -146,6 +187,7 @@ public final class Router {
         }
         Set<Lane> waiting = new LinkedHashSet<>(paused);
         calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.lane())));
+        windows.values().forEach(window -> waiting.addAll(window.waiting()));
         for (Lane lane : waiting) {
             if (before.epochs()[lane.shard] != latest.epochs()[lane.shard]) {
                 lane.ownerChanged();
@@ -178,8 +220,7 @@ public final class Router {
         }
         Flow flow = new Flow(NUMBERED);
         loop.execute(() -> {
-            submission.parts.forEach(
-                    part -> flow.lane(loop, this, part.entry.shard()).addNumbered(part, producer, sequence));
+            submission.parts.forEach(part -> flow.lane(loop, this, part.shard).addNumbered(part, producer, sequence));
             Loop.Timer timer = loop.schedule(
                     patience, () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
             loop.after(submission.result, timer::cancel);
@@ -230,8 +271,8 @@ public final class Router {
         }
         Map<Target, Call> filling = new LinkedHashMap<>();
         for (Window window : List.copyOf(windows.values())) {
-            while (window.hasLanesToLetIn()) {
-                drain(window.letIn(), filling);
+            for (Lane lane = window.letIn(); lane != null; lane = window.letIn()) {
+                drain(lane, filling);
             }
         }
         for (int remaining = scheduled.size(); remaining > 0; remaining--) {
@@ -244,27 +285,31 @@ public final class Router {
 
     private void drain(Lane lane, Map<Target, Call> filling) {
         Routes current = routes;
-        Target target = new Target(current.owners()[lane.shard], lane.flow.options.timeout());
-        if (target.writer() < 0) {
+        int owner = current.owners()[lane.shard];
+        if (owner < 0) {
             Lane.Attempt attempt = lane.next();
             if (attempt != null) {
                 lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
             }
             return;
         }
-        Window window = windows.computeIfAbsent(current.writers().get(target.writer()), Window::new);
+        Address writer = current.writers().get(owner);
+        Window window = windows.computeIfAbsent(writer, unseen -> new Window(current.shards()));
+        Target target = new Target(owner, lane.flow.options.timeout());
         while (window.admits(lane)) {
             Lane.Attempt attempt = lane.next();
             if (attempt == null) {
                 return;
             }
-            Call call = filling.computeIfAbsent(target, unused -> new Call(window, unused.timeout()));
+            Call call = filling.computeIfAbsent(target, unused -> new Call(writer, window, unused.timeout()));
             call.add(attempt);
             if (call.bytes >= MESSAGE_BYTES) {
                 filling.remove(target);
                 call.send();
             }
         }
-        window.keepWaiting(lane);
+        if (lane.hasMore()) {
+            window.keepWaiting(lane, lane.oldestNs());
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Write;
@@ -15,31 +17,44 @@ import org.jspecify.annotations.Nullable;
 final class Submission {
     /** The writes of one shard, on their way. */
     final class Part {
-        final Entry entry;
-        private final int from;
-        long sequence;
-        long queuedNs;
+        final int shard;
+        final int count;
+        final int bytes;
 
-        /** Whether it needs no more sending. An audit keeps it unsettled after its first answer. */
-        boolean settled;
+        /** The part that follows it in its shipment. */
+        @Nullable
+        Part next;
+
+        private final int from;
+        /** Saves a look into {@link #order}, which by the time of the answer is seldom in the processor's cache. */
+        private final int firstPlace;
+
+        private @Nullable Entry entry;
 
         private Part(Entry entry, int from) {
             this.entry = entry;
+            this.shard = entry.shard();
+            this.count = entry.count();
+            this.bytes = entry.size();
             this.from = from;
+            this.firstPlace = placeOf(from);
         }
 
-        @Nullable
-        Ack firstAck() {
-            return acks[placeOf(from)];
+        /** Called once. The bytes then live no longer than the taker needs them. */
+        Entry takeEntry() {
+            Entry taken = requireNonNull(entry);
+            entry = null;
+            return taken;
         }
 
         void acknowledge(long position, long timestamp) {
-            for (int i = 0; i < entry.count(); i++) {
-                Ack ack = new Ack(entry.shard(), position + i, timestamp);
-                acks[placeOf(from + i)] = ack;
-                listener.acked(placeOf(from + i), ack);
+            for (int i = 0; i < count; i++) {
+                int place = i == 0 ? firstPlace : placeOf(from + i);
+                Ack ack = new Ack(shard, position + i, timestamp);
+                acks[place] = ack;
+                listener.acked(place, ack);
             }
-            unacked -= entry.count();
+            unacked -= count;
             if (unacked == 0) {
                 result.complete(List.of(acks));
             }
@@ -77,7 +92,7 @@ final class Submission {
             ofShard.add(indexed[placeOf(i)]);
             if (i + 1 == order.length || shardOf(i + 1) != shardOf(i)) {
                 parts.add(new Part(Entry.of(shardOf(i), ofShard), i + 1 - ofShard.size()));
-                size += parts.getLast().entry.size();
+                size += parts.getLast().bytes;
                 ofShard.clear();
             }
         }

@@ -1,47 +1,126 @@
 package dev.shardlog.client;
 
-import dev.shardlog.runtime.Address;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one writer has not answered yet. After a stall every lane has a backlog. Sent all at once, most of it would be
- * refused, and sent again and again, so lanes take turns at a window that the connection and the writer can hold.
+ * refused, and sent again and again. So it waits here, and the oldest goes first as the window has room.
  */
 final class Window {
     /** Less than a connection queues, and less than a writer gives to whoever asks first. */
     static final int BYTES = 30 << 20;
 
-    final Address writer;
-    private final SequencedSet<Lane> waiting = new LinkedHashSet<>();
-    private long unansweredBytes;
+    /** Shared evenly on top of that, so that shards which are stuck do not stop the others. */
+    private static final int RESERVE_BYTES = 8 << 20;
 
-    Window(Address writer) {
-        this.writer = writer;
+    private record Turn(Lane lane, long sinceNs) {}
+
+    /** One shard's part of the window, and its lanes that wait for more. */
+    private static final class Share {
+        final PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::sinceNs));
+        long unansweredBytes;
     }
 
-    /** A lane may always have one entry under way, so shards that are stuck do not stop the others. */
+    private final @Nullable Share[] shares;
+    private final List<Share> waitedFor = new ArrayList<>();
+    private final Set<Lane> waiting = new HashSet<>();
+    private long unansweredBytes;
+    /** When something was last logged, and when its call was sent. */
+    private long loggedNs = Long.MIN_VALUE;
+
+    private long loggedSentNs;
+
+    Window(int shards) {
+        this.shares = new Share[shards];
+    }
+
     boolean admits(Lane lane) {
-        return unansweredBytes < BYTES || !lane.awaitsAnswer();
+        return admits(shareOf(lane));
+    }
+
+    private boolean admits(Share share) {
+        return unansweredBytes < BYTES || share.unansweredBytes * shares.length < RESERVE_BYTES;
     }
 
     void take(Lane.Attempt attempt) {
-        unansweredBytes += attempt.part().entry.size();
+        count(attempt, attempt.shipment().bytes());
     }
 
     void release(Lane.Attempt attempt) {
-        unansweredBytes -= attempt.part().entry.size();
+        count(attempt, -attempt.shipment().bytes());
     }
 
-    void keepWaiting(Lane lane) {
-        waiting.add(lane);
+    private void count(Lane.Attempt attempt, long bytes) {
+        unansweredBytes += bytes;
+        shareOf(attempt.lane()).unansweredBytes += bytes;
     }
 
-    boolean hasLanesToLetIn() {
-        return unansweredBytes < BYTES && !waiting.isEmpty();
+    void logged(long sentNs, long nowNs) {
+        loggedSentNs = sentNs;
+        loggedNs = nowNs;
     }
 
+    /** When a call that was sent at this time last came nearer to being answered. */
+    long movedUpNs(long sentNs) {
+        return loggedSentNs <= sentNs ? Math.max(loggedNs, sentNs) : sentNs;
+    }
+
+    /** {@code sinceNs} is when the lane was given what it has to send next. */
+    void keepWaiting(Lane lane, long sinceNs) {
+        if (waiting.add(lane)) {
+            Share share = shareOf(lane);
+            if (share.turns.isEmpty()) {
+                waitedFor.add(share);
+            }
+            share.turns.add(new Turn(lane, sinceNs));
+        }
+    }
+
+    boolean isWaitedFor() {
+        return !waitedFor.isEmpty();
+    }
+
+    List<Lane> waiting() {
+        return waitedFor.stream()
+                .flatMap(share -> share.turns.stream())
+                .map(Turn::lane)
+                .toList();
+    }
+
+    /** Of the waiting lanes for which there is room, the one with the oldest writes. */
+    @Nullable
     Lane letIn() {
-        return waiting.removeFirst();
+        Share best = null;
+        long oldestNs = Long.MAX_VALUE;
+        for (Share share : waitedFor) {
+            if (admits(share) && share.turns.element().sinceNs() < oldestNs) {
+                best = share;
+                oldestNs = share.turns.element().sinceNs();
+            }
+        }
+        if (best == null) {
+            return null;
+        }
+        Lane lane = best.turns.remove().lane();
+        waiting.remove(lane);
+        if (best.turns.isEmpty()) {
+            waitedFor.remove(best);
+        }
+        return lane;
+    }
+
+    private Share shareOf(Lane lane) {
+        Share share = shares[lane.shard];
+        if (share == null) {
+            share = new Share();
+            shares[lane.shard] = share;
+        }
+        return share;
     }
 }

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One request's writes to one shard. They are logged together or not at all. This is a view of the bytes, which a
+ * The writes to one shard of one request, or of consecutive ones. They are logged together or not at all. This is a view of the bytes, which a
  * client encodes once and the log keeps unchanged.
  *
  * <pre>
@@ -62,8 +62,30 @@ public final class Entry {
             out.put(names[2 * i]).put(names[2 * i + 1]).put(write.doc()).put(write.conditions());
         }
         out.putInt(0, size).put(VERSION_AT, VERSION).putInt(SHARD_AT, shard).putInt(COUNT_AT, writes.size());
-        out.putInt(CRC_AT, Bytes.crc32c(out.array(), HEADER_BYTES, size - HEADER_BYTES));
-        return new Entry(out.array(), 0);
+        return new Entry(out.array(), 0).checksummed();
+    }
+
+    /**
+     * An entry with these writes and then those of {@code more}. It reuses the array of this one, which must come from
+     * {@link #of} or from here, and leaves room to go on. It must be {@link #checksummed} before it is sent.
+     */
+    public Entry followedBy(Entry more) {
+        int size = size() + more.size() - HEADER_BYTES;
+        Entry joined = size <= array.length ? this : new Entry(Arrays.copyOf(array, size + size / 2), 0);
+        System.arraycopy(more.array, more.at + HEADER_BYTES, joined.array, size(), size - size());
+        Bytes.putInt(joined.array, COUNT_AT, count() + more.count());
+        Bytes.putInt(joined.array, 0, size);
+        return joined;
+    }
+
+    /** Makes the checksum match the writes, and returns this entry. */
+    public Entry checksummed() {
+        Bytes.putInt(array, at + CRC_AT, checksumOfWrites());
+        return this;
+    }
+
+    private int checksumOfWrites() {
+        return Bytes.crc32c(array, at + HEADER_BYTES, size() - HEADER_BYTES);
     }
 
     static int maxSizeOf(Write write) {
@@ -112,7 +134,7 @@ public final class Entry {
                 && sequence() > 0
                 && window() >= 0
                 && window() <= Limits.PIPELINE_DEPTH
-                && checksum() == Bytes.crc32c(array, at + HEADER_BYTES, size() - HEADER_BYTES);
+                && checksum() == checksumOfWrites();
         if (!sound) {
             throw Failure.invalid("a malformed entry");
         }
