@@ -54,6 +54,9 @@ public final class MetadataProtocol {
     public record NodeHeartbeat(String name, long incarnation, Condition condition, long since)
             implements Request<Delta> {}
 
+    /** From the leader, to a node that has gone quiet. None serves it: saying so is all the answer that is needed. */
+    public record Knock() implements Request<Done> {}
+
     /** To the leader. */
     public record ListConditions() implements Request<Map<String, Condition>> {}
 

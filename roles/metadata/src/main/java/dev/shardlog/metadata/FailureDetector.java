@@ -2,10 +2,14 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.MetadataProtocol.Knock;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's judgement of which nodes run. A wrong verdict is safe but moves shards, which adds load and so more
- * silence. It is therefore slower whenever the silence has a likelier cause than death.
+ * silence. It is therefore slower whenever the silence has a likelier cause than death. It is quicker when the
+ * node's machine refuses connections to its port, which no load on a running process brings about.
  */
 final class FailureDetector {
     private static final Duration TICK = Duration.ofMillis(50);
@@ -29,6 +34,11 @@ final class FailureDetector {
     /** How long a node that has just joined, or just come back, gets the longer limit. */
     private static final long SETTLING_NS = Duration.ofSeconds(5).toNanos();
 
+    private static final long KNOCK_AFTER_NS = Membership.HEARTBEAT.toNanos() * 3 / 2;
+    private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(500);
+    /** The first may be only an old connection that broke. */
+    private static final int REFUSALS_OF_THE_DEAD = 2;
+
     /** What is known of one run of a node. */
     private static final class Watch {
         final long incarnation;
@@ -39,6 +49,10 @@ final class FailureDetector {
         Condition heard;
 
         boolean judging;
+        boolean knocking;
+        int refusals;
+        /** It has outlived its refusals, so they come from something on the way, such as a firewall. */
+        boolean walledOff;
 
         Watch(long incarnation, long nowNs) {
             this.incarnation = incarnation;
@@ -48,14 +62,16 @@ final class FailureDetector {
     }
 
     private final Loop loop;
+    private final Network network;
     private final AwakeClock clock;
     private final Consensus consensus;
     private final Feed feed;
     private final Map<String, Watch> watches = new HashMap<>();
     private int ledTerm;
 
-    FailureDetector(Loop loop, AwakeClock clock, Consensus consensus, Feed feed) {
+    FailureDetector(Loop loop, Network network, AwakeClock clock, Consensus consensus, Feed feed) {
         this.loop = loop;
+        this.network = network;
         this.clock = clock;
         this.consensus = consensus;
         this.feed = feed;
@@ -69,6 +85,8 @@ final class FailureDetector {
             Watch watch = watch(member);
             watch.silentSinceNs = clock.nowNs();
             watch.heard = beat.condition();
+            watch.walledOff |= watch.refusals >= REFUSALS_OF_THE_DEAD;
+            watch.refusals = 0;
             if (member.liveness() == Liveness.DOWN) {
                 judge(member, Liveness.UP);
             }
@@ -110,10 +128,33 @@ final class FailureDetector {
         for (Member member : up) {
             Watch watch = watch(member);
             boolean patient = widespread || nowNs - watch.upSinceNs < SETTLING_NS;
-            if (nowNs - watch.silentSinceNs > (patient ? PATIENT_SILENCE_NS : SILENCE_NS)) {
+            long silenceNs = nowNs - watch.silentSinceNs;
+            if (silenceNs > (patient ? PATIENT_SILENCE_NS : SILENCE_NS)) {
                 judge(member, Liveness.DOWN);
+            } else if (silenceNs > KNOCK_AFTER_NS && !watch.knocking && !watch.walledOff) {
+                knock(member, watch);
             }
         }
+    }
+
+    /** A node that is slow, paused or cut off lets the call time out. One that fails it sooner is not listening. */
+    private void knock(Member member, Watch watch) {
+        long startNs = loop.nowNs();
+        long silentSinceNs = watch.silentSinceNs;
+        watch.knocking = true;
+        loop.when(
+                network.call(member.address(), new Knock(), KNOCK_TIMEOUT), done -> watch.knocking = false, failure -> {
+                    watch.knocking = false;
+                    boolean refused = failure.kind() == Failure.Kind.UNKNOWN
+                            && !loop.hasElapsed(startNs, KNOCK_TIMEOUT)
+                            && watch.silentSinceNs == silentSinceNs;
+                    watch.refusals = refused ? watch.refusals + 1 : 0;
+                    if (watch.refusals >= REFUSALS_OF_THE_DEAD) {
+                        judge(member, Liveness.DOWN);
+                    } else if (refused) {
+                        knock(member, watch);
+                    }
+                });
     }
 
     private void noticeNewTerm() {

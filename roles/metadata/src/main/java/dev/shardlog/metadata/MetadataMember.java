@@ -127,7 +127,7 @@ public final class MetadataMember {
             Store store = new Store(loop, disk, image, tuning.compactBytes());
             AwakeClock clock = new AwakeClock(loop);
             Consensus consensus = new Consensus(loop, network, self, members, store, feed, clock, tuning);
-            running = new Running(store, consensus, new FailureDetector(loop, clock, consensus, feed));
+            running = new Running(store, consensus, new FailureDetector(loop, network, clock, consensus, feed));
             gate = null;
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);

@@ -62,6 +62,37 @@ final class MembershipTest {
     }
 
     @Test
+    void aNodeWhosePortRefusesIsDownAtOnceButAPausedOneIsNot() {
+        rig.world.wires().refuseCallsToTheDead();
+        warmUp();
+        nodes.get(0).kill();
+        nodes.get(1).pause();
+        rig.runMillis(250);
+        assertThat(listed(0).liveness()).isEqualTo(Liveness.DOWN);
+        rig.runMillis(300);
+        assertThat(listed(1).up()).isTrue();
+    }
+
+    @Test
+    void aNodeThatRunsBehindAPortThatRefusesIsMisjudgedOnlyOnce() {
+        rig.world.wires().refuseCallsToTheDead();
+        SimNode wall = rig.world.start("wall");
+        wall.kill();
+        SimNode node = rig.world.start("walled");
+        new Membership(
+                node, rig.client(node), new Member("walled", Role.WRITER, "a", "", wall.address(), "", 0, Liveness.UP));
+        rig.runMillis(6000);
+        long version = observer.state().version();
+        for (int hiccup = 0; hiccup < 5; hiccup++) {
+            node.pause();
+            rig.runMillis(400);
+            node.resume();
+            rig.runMillis(1000);
+        }
+        assertThat(observer.state().version()).as("down and up").isEqualTo(version + 2);
+    }
+
+    @Test
     void heartbeatsCarryConditionsAndStayOutOfTheLog() {
         long version = warmUp();
         Condition condition = new Condition("", Map.of("stored_bytes", 1L << 40));

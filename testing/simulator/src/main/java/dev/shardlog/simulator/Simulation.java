@@ -26,6 +26,9 @@ public final class Simulation {
         if (seed % 16 != 0) {
             world.wires().skipEncoding();
         }
+        if (seed % 3 == 0) {
+            world.wires().refuseCallsToTheDead();
+        }
         SimCluster.Shape shape = new SimCluster.Shape(
                 random.nextInt(1, 5),
                 random.nextInt(8) == 0 ? 5 : 3,

@@ -34,11 +34,14 @@ public final class SimNetwork implements Network {
                 timeout, () -> result.completeExceptionally(Failure.unknown(to.host() + " did not answer in time")));
         Request<R> sent = (Request<R>) wires.copy(request, request.getClass());
         Wires.Message back = new Wires.Message(to.host(), node.name(), request, true);
-        Consumer<Runnable> reply = arrive -> wires.send(back, receiver -> {
-            if (receiver.equals(node) && !result.isDone()) {
-                arrive.run();
-            }
-        });
+        Consumer<Runnable> reply = arrive -> wires.send(
+                back,
+                receiver -> {
+                    if (receiver.equals(node) && !result.isDone()) {
+                        arrive.run();
+                    }
+                },
+                () -> {});
         UnaryOperator<R> copy = answer -> (R) wires.copy(answer, Wire.answerType(request.getClass()));
         wires.send(
                 new Wires.Message(node.name(), to.host(), request, false),
@@ -54,7 +57,9 @@ public final class SimNetwork implements Network {
                                 result.complete(copied);
                             });
                         },
-                        failure -> reply.accept(() -> result.completeExceptionally(failure))));
+                        failure -> reply.accept(() -> result.completeExceptionally(failure))),
+                () -> reply.accept(
+                        () -> result.completeExceptionally(Failure.unknown(to.host() + " refused the connection"))));
         return result;
     }
 

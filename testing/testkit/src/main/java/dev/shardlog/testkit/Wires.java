@@ -37,6 +37,7 @@ public final class Wires {
     private Function<Message, Duration> extraDelay = message -> Duration.ZERO;
     private double chaos;
     private boolean encodes = true;
+    private boolean refusing;
 
     Wires(World world) {
         this.world = world;
@@ -64,6 +65,11 @@ public final class Wires {
         extraDelay = delay;
     }
 
+    /** Makes calls to a dead process fail at once, as when its machine is still up. Otherwise they time out. */
+    public void refuseCallsToTheDead() {
+        refusing = true;
+    }
+
     /** Passes messages by reference, which is much faster, rather than through {@link Wire}. */
     public void skipEncoding() {
         encodes = false;
@@ -83,15 +89,17 @@ public final class Wires {
     }
 
     /** Hands a message to whichever process has the address when it arrives. */
-    void send(Message message, Consumer<SimNode> receive) {
-        if (Interception.stops(rules, message, () -> send(message, receive))) {
+    void send(Message message, Consumer<SimNode> receive, Runnable refused) {
+        if (Interception.stops(rules, message, () -> send(message, receive, refused))) {
             return;
         }
         int copies = happens() ? 0 : happens() ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
             world.afterNs(drawDelayNs(message) + extraDelay.apply(message).toNanos(), () -> {
                 SimNode node = nodes.get(message.to());
-                if (node != null) {
+                if (refusing && node != null && !node.alive()) {
+                    refused.run();
+                } else if (node != null) {
                     node.run(() -> receive.accept(node));
                 }
             });
