@@ -18,6 +18,9 @@ record Entry(String key, long version, int size, int checksum, long modifiedMill
 
     /** S3 sorts keys by their UTF-8 bytes, which is the order of code points and not of Java's chars. */
     static final Comparator<String> KEY_ORDER = (left, right) -> {
+        if (hasNoSurrogates(left) && hasNoSurrogates(right)) {
+            return left.compareTo(right);
+        }
         for (int at = 0; at < Math.min(left.length(), right.length()); at++) {
             if (left.charAt(at) != right.charAt(at)) {
                 return Integer.compare(left.codePointAt(at), right.codePointAt(at));
@@ -25,6 +28,22 @@ record Entry(String key, long version, int size, int checksum, long modifiedMill
         }
         return Integer.compare(left.length(), right.length());
     };
+
+    private static final int BULK_BYTES = 256 << 10;
+
+    /** This takes constant time for Latin-1 text. */
+    private static boolean hasNoSurrogates(String key) {
+        return key.codePointCount(0, key.length()) == key.length();
+    }
+
+    /** Whether an object must keep out of the way of the object log's uploads, for which writes are waiting. */
+    static boolean isBulk(String key, int size) {
+        return size > BULK_BYTES && !key.contains("/log/shared/");
+    }
+
+    boolean bulk() {
+        return isBulk(key, size);
+    }
 
     static Entry tombstone(String key, long version) {
         return new Entry(key, version, -1, 0, 0);

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.objectstore.Comparison.Row;
@@ -88,13 +89,26 @@ final class Mender {
         private long reach = -1;
 
         CompletableFuture<Done> compareAfter(String after) {
-            StoreScan scan = new StoreScan(recovering ? run : 0, new Span("", after, tuning.pageEntries()));
-            return Futures.all(IntStream.range(0, peers.count())
-                            .mapToObj(node -> peers.call(node, scan)
-                                    .exceptionallyCompose(error -> failedFuture(Failure.retryable(
-                                            "waiting for the object store at " + peers.address(node)))))
-                            .toList())
-                    .thenCompose(this::compare);
+            Span span = new Span("", after, tuning.pageEntries());
+            return peers.call(peers.self(), new StoreScan(recovering ? run : 0, span, null))
+                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count())
+                            .mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
+                            .toList()))
+                    .thenComposeAsync(this::compare, loop);
+        }
+
+        /** A peer's entries for this node's keys, as far as {@code own} reaches. Only a page that differs is sent. */
+        private CompletableFuture<Page> scan(int node, Span span, Page own) {
+            List<Entry> shared = own.entries().stream()
+                    .filter(entry -> peers.holds(node, entry.key()))
+                    .toList();
+            String through = own.truncated() ? own.entries().getLast().key() : null;
+            Summary summary = new Summary(peers.self(), through, Summary.digest(shared));
+            return peers.call(node, new StoreScan(recovering ? run : 0, span, summary))
+                    .thenApply(
+                            page -> page.same() ? new Page(page.standing(), page.floor(), shared, false, true) : page)
+                    .exceptionallyCompose(error ->
+                            failedFuture(Failure.retryable("waiting for the object store at " + peers.address(node))));
         }
 
         private CompletableFuture<Done> compare(List<Page> pages) {
@@ -108,6 +122,11 @@ final class Mender {
                 if (recovering) {
                     replica.raiseFloor(clock); // An earlier run may have promised a floor this high.
                 }
+            }
+            Page own = pages.get(peers.self());
+            if (pages.stream().filter(Page::same).count() == peers.count() - 1
+                    && own.entries().stream().allMatch(Entry::live)) {
+                return own.truncated() ? compareAfter(own.entries().getLast().key()) : Done.now();
             }
             Map<Integer, Page> byNode = new TreeMap<>();
             pages.forEach(page -> byNode.put(byNode.size(), page));

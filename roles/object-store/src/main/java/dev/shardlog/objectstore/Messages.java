@@ -33,14 +33,20 @@ final class Messages {
      * Asks a node in any state for its entries, on behalf of a peer that compares itself with it.
      *
      * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
+     * @param own narrows the answer to the asker's keys in a stretch; null from the first release
      */
-    record StoreScan(long recoveringRun, Span span) implements Request<Page> {}
+    record StoreScan(
+            long recoveringRun, Span span, @Nullable Summary own) implements Request<Page> {}
 
     /** The first {@code limit} keys that start with {@code prefix} and sort after {@code after}. */
     record Span(String prefix, String after, int limit) {}
 
-    /** A span's entries. Only a scan tells the floor. */
-    record Page(Standing standing, long floor, List<Entry> entries, boolean truncated) {}
+    /**
+     * A span's entries. Only a scan tells the floor.
+     *
+     * @param same whether the entries are left out because the asker's {@link Summary} is true of them
+     */
+    record Page(Standing standing, long floor, List<Entry> entries, boolean truncated, boolean same) {}
 
     /** Reads part of one version of an object. */
     record StoreFetch(Entry entry, int offset, int length) implements Request<Fetched> {}

@@ -41,9 +41,10 @@ public final class ObjectStore {
     private final Imposer imposer;
     private final S3Api api;
 
-    /** Call it on the loop. It reads the header of every stored object. */
-    public ObjectStore(Loop loop, Network network, Disk disk, Config config, StoreTuning tuning) throws IOException {
-        node = new StoreNode(loop, network, disk, config.nodes(), config.self(), tuning);
+    /** Call it on the loop. It blocks while it learns what the disk holds. {@code bulk} has connections of its own. */
+    public ObjectStore(Loop loop, Network network, Network bulk, Disk disk, Config config, StoreTuning tuning)
+            throws IOException {
+        node = new StoreNode(loop, network, bulk, disk, config.nodes(), config.self(), tuning);
         imposer = new Imposer(loop, config.imposed());
         api = new S3Api(config.bucket(), new Signatures(config.keys()), imposer, node.quorums(), tuning.pageEntries());
         network.serve(Impose.class, imposer::set);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.objectstore.Messages.Fetched;
 import dev.shardlog.objectstore.Messages.StoreFetch;
+import dev.shardlog.objectstore.Messages.StoreWrite;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -25,13 +26,16 @@ final class Peers {
 
     private final Loop loop;
     private final Network network;
+    private final Network bulk;
     private final List<Address> addresses;
     private final int self;
     private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
 
-    Peers(Loop loop, Network network, List<Address> addresses, int self) {
+    /** Large objects travel on the connections of {@code bulk}, so that nothing else waits behind them. */
+    Peers(Loop loop, Network network, Network bulk, List<Address> addresses, int self) {
         this.loop = loop;
         this.network = network;
+        this.bulk = bulk;
         this.addresses = addresses;
         this.self = self;
     }
@@ -67,6 +71,10 @@ final class Peers {
         return Math.floorMod(node - Math.floorMod(key.hashCode(), count()), count()) < COPIES;
     }
 
+    boolean sharesKeysWith(int node) {
+        return Math.min(Math.floorMod(node - self, count()), Math.floorMod(self - node, count())) < COPIES;
+    }
+
     <Q extends Request<R>, R> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
         network.serve(type, handler);
         handlers.put(type, request -> handler.apply(type.cast(request)));
@@ -77,13 +85,21 @@ final class Peers {
     <R> CompletableFuture<R> call(int node, Request<R> request) {
         var handler = handlers.get(request.getClass());
         if (node != self || handler == null) {
-            return network.call(addresses.get(node), request, TIMEOUT);
+            return (isBulk(request) ? bulk : network).call(addresses.get(node), request, TIMEOUT);
         }
         try {
             return (CompletableFuture<R>) handler.apply(request);
         } catch (Failure refusal) {
             return failedFuture(refusal);
         }
+    }
+
+    private static boolean isBulk(Request<?> request) {
+        return switch (request) {
+            case StoreWrite write -> write.entries().getFirst().bulk();
+            case StoreFetch fetch -> Entry.isBulk(fetch.entry().key(), fetch.length());
+            default -> false;
+        };
     }
 
     /** Reads from this node if it can, and else from another holder. One that fails or is slow is passed over. */

@@ -13,6 +13,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Request;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,7 @@ final class Quorums {
     }
 
     private static final int ATTEMPTS = 3;
+    private static final Duration LONGEST_QUEUE = Duration.ofSeconds(5);
 
     private final Loop loop;
     private final Peers peers;
@@ -55,6 +57,7 @@ final class Quorums {
     private final Map<String, Put> putting = new HashMap<>();
     private final long[] tokens;
     private long lastVersion;
+    private CompletableFuture<Done> bulkTurn = Done.now();
 
     /** {@code isHere} is only a hint that a key may have an object. */
     Quorums(Loop loop, Peers peers, Predicate<String> isHere) {
@@ -94,7 +97,22 @@ final class Quorums {
                         error == null && fetched.newer() == null && Arrays.equals(fetched.bytes(), contents));
     }
 
+    /** Bulk objects go one at a time, since a burst of them would take the network and the disks from the log. */
     private CompletableFuture<Entry> write(String key, byte[] contents, int checksum) {
+        if (!Entry.isBulk(key, contents.length)) {
+            return writeNow(key, contents, checksum);
+        }
+        long queuedNs = loop.nowNs();
+        CompletableFuture<Entry> written = bulkTurn.thenComposeAsync(
+                turn -> loop.hasElapsed(queuedNs, LONGEST_QUEUE)
+                        ? failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many large objects are waiting"))
+                        : writeNow(key, contents, checksum),
+                loop);
+        bulkTurn = written.handle((entry, error) -> Done.DONE);
+        return written;
+    }
+
+    private CompletableFuture<Entry> writeNow(String key, byte[] contents, int checksum) {
         return drawVersion().thenCompose(version -> {
             Entry entry = new Entry(key, version, contents.length, checksum, loop.wallMicros() / 1000);
             return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))

@@ -187,7 +187,7 @@ final class Replica {
         if (!caughtUp) {
             throw Failure.retryable(peers.address(peers.self()) + " is catching up");
         }
-        return completedFuture(page(0, lookup.span()));
+        return completedFuture(page(0, lookup.span(), shelf.scan(lookup.span())));
     }
 
     private CompletableFuture<Page> scan(StoreScan scan) {
@@ -198,13 +198,22 @@ final class Replica {
                 recentRuns.remove();
             }
         }
-        return completedFuture(page(settledFloor(), scan.span()));
+        Summary theirs = scan.own();
+        if (theirs == null) {
+            return completedFuture(page(settledFloor(), scan.span(), shelf.scan(scan.span())));
+        }
+        List<Entry> shared = peers.sharesKeysWith(theirs.node())
+                ? shelf.scan(scan.span(), theirs.through(), key -> peers.holds(theirs.node(), key))
+                : List.of();
+        return completedFuture(
+                Summary.digest(shared) == theirs.digest()
+                        ? new Page(standing(), settledFloor(), List.of(), false, true)
+                        : page(settledFloor(), scan.span(), shared));
     }
 
-    private Page page(long settledFloor, Span span) {
-        List<Entry> found = shelf.scan(span);
+    private Page page(long settledFloor, Span span, List<Entry> found) {
         boolean truncated = found.size() > span.limit();
-        return new Page(standing(), settledFloor, truncated ? found.subList(0, span.limit()) : found, truncated);
+        return new Page(standing(), settledFloor, truncated ? found.subList(0, span.limit()) : found, truncated, false);
     }
 
     private CompletableFuture<Fetched> fetch(StoreFetch fetch) {

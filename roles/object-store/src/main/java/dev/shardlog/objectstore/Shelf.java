@@ -16,13 +16,14 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,25 +34,18 @@ final class Shelf {
     private static final String HORIZON_FILE = "store";
     private static final String SUFFIX = ".object";
     private static final int LANES = 4;
+    private static final int PAGES_PER_SHEET = 4;
     private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
 
-    /** A file, and how many of its entries still count. Readers count too, so none sees its file go. */
-    private static final class Held {
-        final ObjectFile file;
-        int uses = 1;
-
-        Held(ObjectFile file) {
-            this.file = file;
-        }
-    }
-
-    private record Copy(Entry entry, Held held) {}
+    private record Copy(Entry entry, HeldFile held) {}
 
     private final Loop loop;
     private final Disk disk;
     private final long reserveBytes;
-    private final List<Worker> writers;
-    private final List<Worker> readers;
+    private final Lanes writers;
+    private final Lanes bulkWriter;
+    private final Lanes readers;
+    private final Inventory inventory;
     private final Worker janitor;
     private final Trigger tidy;
     private final NavigableMap<String, Copy> copies = new TreeMap<>(Entry.KEY_ORDER);
@@ -64,30 +58,25 @@ final class Shelf {
     private long newestVersion;
     private long logBytes;
     private long otherBytes;
-    private int turn;
 
     /** The size of the last object that found no room; -1 once it would fit. */
     private int refusedBytes = -1;
 
     private long usableBytes;
 
-    /** Reads every file's header, so it blocks. */
-    Shelf(Loop loop, Disk disk, long reserveBytes) throws IOException {
+    /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
+    Shelf(Loop loop, Disk disk, StoreTuning tuning) throws IOException {
         this.loop = loop;
         this.disk = disk;
-        this.reserveBytes = reserveBytes;
-        this.writers = lanes("store-write-");
-        this.readers = lanes("store-read-");
+        this.reserveBytes = tuning.reserveBytes();
+        this.writers = new Lanes(loop, "store-write", LANES);
+        this.bulkWriter = new Lanes(loop, "store-bulk", 1);
+        this.readers = new Lanes(loop, "store-read", LANES);
         this.janitor = loop.worker("store-tidy");
+        this.inventory = new Inventory(loop, disk, janitor, PAGES_PER_SHEET * tuning.pageEntries());
         this.tidy = new Trigger(loop, Duration.ofMillis(50), this::deleteUnused);
         loop.every(Duration.ofSeconds(1), this::checkRoom);
-        for (String name : disk.list()) {
-            if (name.endsWith(ObjectFile.DRAFT)) {
-                disk.delete(name);
-            } else if (name.endsWith(SUFFIX) || name.equals(HORIZON_FILE)) {
-                load(name);
-            }
-        }
+        loadAll();
         disk.syncFolder(); // The last run may have died between a rename and its sync.
         usableBytes = measure();
         loop.every(
@@ -105,10 +94,25 @@ final class Shelf {
         return usableBytes;
     }
 
-    private List<Worker> lanes(String prefix) {
-        return IntStream.range(0, LANES)
-                .mapToObj(lane -> loop.worker(prefix + lane))
-                .toList();
+    private void loadAll() throws IOException {
+        List<String> names = disk.list();
+        Set<String> unknown = LinkedHashSet.newLinkedHashSet(names.size());
+        List<String> sheets = new ArrayList<>();
+        for (String name : names) {
+            if (name.endsWith(ObjectFile.DRAFT)) {
+                disk.delete(name);
+            } else if (name.endsWith(Inventory.SUFFIX)) {
+                sheets.add(name);
+            } else if (name.endsWith(SUFFIX) || name.equals(HORIZON_FILE)) {
+                unknown.add(name);
+            }
+        }
+        for (String sheet : sheets) {
+            inventory.load(sheet, unknown, this::index);
+        }
+        for (String name : unknown) {
+            load(name);
+        }
     }
 
     private void load(String name) throws IOException {
@@ -120,7 +124,7 @@ final class Shelf {
             blank = false;
             horizon = file.header().horizon();
         } else {
-            index(file);
+            admit(file);
         }
     }
 
@@ -173,14 +177,21 @@ final class Shelf {
 
     /** The span's entries, and one more if there is one. */
     List<Entry> scan(Span span) {
+        return scan(span, null, key -> true);
+    }
+
+    /** The same, of the keys that are {@code wanted} and not after {@code through}. */
+    List<Entry> scan(Span span, @Nullable String through, Predicate<String> wanted) {
         boolean fromPrefix = Entry.KEY_ORDER.compare(span.prefix(), span.after()) > 0;
+        NavigableMap<String, Copy> rest = copies.tailMap(fromPrefix ? span.prefix() : span.after(), fromPrefix);
         List<Entry> found = new ArrayList<>();
-        for (Copy copy : copies.tailMap(fromPrefix ? span.prefix() : span.after(), fromPrefix)
-                .values()) {
-            if (found.size() > span.limit() || !copy.entry().key().startsWith(span.prefix())) {
+        for (Map.Entry<String, Copy> copy : (through == null ? rest : rest.headMap(through, true)).entrySet()) {
+            if (found.size() > span.limit() || !copy.getKey().startsWith(span.prefix())) {
                 break;
             }
-            found.add(copy.entry());
+            if (wanted.test(copy.getKey())) {
+                found.add(copy.getValue().entry());
+            }
         }
         return found;
     }
@@ -191,7 +202,7 @@ final class Shelf {
         HexFormat hex = HexFormat.of();
         String name = hex.toHexDigits(first.version()) + "-"
                 + hex.toHexDigits(loop.random().nextLong()) + SUFFIX;
-        return next(writers)
+        return (first.bulk() ? bulkWriter : writers)
                 .run(() -> {
                     if (first.live() && Bytes.crc32c(contents, 0, contents.length) != first.checksum()) {
                         throw Failure.unknown("'" + first.key() + "' was damaged on its way between nodes");
@@ -202,7 +213,7 @@ final class Shelf {
                     }
                     return ObjectFile.write(disk, name, entries, 0, contents);
                 })
-                .thenApply(this::index);
+                .thenApply(this::admit);
     }
 
     boolean isFull() {
@@ -236,10 +247,11 @@ final class Shelf {
 
     private <T> CompletableFuture<T> inspect(String key, Inspection<T> inspection) {
         Copy copy = requireNonNull(copies.get(key));
-        copy.held().uses++;
-        return next(readers)
-                .run(() -> {
-                    T result = inspection.of(copy.held().file);
+        copy.held().use();
+        return readers.run(() -> {
+                    ObjectFile file = ObjectFile.open(disk, copy.held().name());
+                    T result =
+                            file != null && file.header().entries().contains(copy.entry()) ? inspection.of(file) : null;
                     if (result == null) {
                         throw Failure.unknown("a copy of '" + key + "' is damaged");
                     }
@@ -250,7 +262,7 @@ final class Shelf {
                         LOG.warn(
                                 "the copy of '{}' in {} is damaged",
                                 key,
-                                copy.held().file.name());
+                                copy.held().name());
                     }
                     release(copy.held());
                 });
@@ -261,7 +273,7 @@ final class Shelf {
         if (entry.equals(get(entry.key()))) {
             Copy copy = requireNonNull(copies.remove(entry.key()));
             if (entry.live()) {
-                dropped.add(copy.held().file.name());
+                dropped.add(copy.held().name());
             }
             forget(copy);
         }
@@ -291,22 +303,30 @@ final class Shelf {
                 });
     }
 
-    private Done index(ObjectFile file) {
-        Held held = new Held(file);
-        for (Entry entry : file.header().entries()) {
+    private Done admit(ObjectFile file) {
+        HeldFile held = new HeldFile(file.name(), file.header().entries());
+        inventory.add(held);
+        index(held);
+        return Done.DONE;
+    }
+
+    private void index(HeldFile held) {
+        for (Entry entry : held.entries()) {
             newestVersion = Math.max(newestVersion, entry.version());
-            Entry current = get(entry.key());
-            if (entry.newerThan(current) || (entry.equals(current) && damaged.contains(entry.key()))) {
-                held.uses++;
-                count(entry, 1);
-                Copy replaced = copies.put(entry.key(), new Copy(entry, held));
-                if (replaced != null) {
-                    forget(replaced);
+            Copy copy = new Copy(entry, held);
+            Copy current = copies.putIfAbsent(entry.key(), copy);
+            if (current != null) {
+                if (!entry.newerThan(current.entry())
+                        && !(entry.equals(current.entry()) && damaged.contains(entry.key()))) {
+                    continue;
                 }
+                copies.put(entry.key(), copy);
+                forget(current);
             }
+            held.use();
+            count(entry, 1);
         }
         release(held);
-        return Done.DONE;
     }
 
     private void forget(Copy copy) {
@@ -324,9 +344,10 @@ final class Shelf {
         }
     }
 
-    private void release(Held held) {
-        if (--held.uses == 0) {
-            unused.add(held.file.name());
+    private void release(HeldFile held) {
+        held.release();
+        if (!held.isUsed()) {
+            unused.add(held.name());
             tidy.request();
         }
     }
@@ -343,10 +364,5 @@ final class Shelf {
         }
         disk.syncFolder();
         return Done.DONE;
-    }
-
-    private Worker next(List<Worker> lanes) {
-        turn = (turn + 1) % LANES;
-        return lanes.get(turn);
     }
 }

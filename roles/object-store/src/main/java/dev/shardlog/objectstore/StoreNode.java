@@ -14,10 +14,10 @@ final class StoreNode {
     private final Mender mender;
 
     /** Every node is given the same {@code nodes} in the same order, for life. */
-    StoreNode(Loop loop, Network network, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
+    StoreNode(Loop loop, Network network, Network bulk, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
             throws IOException {
-        Peers peers = new Peers(loop, network, nodes, self);
-        shelf = new Shelf(loop, disk, tuning.reserveBytes());
+        Peers peers = new Peers(loop, network, bulk, nodes, self);
+        shelf = new Shelf(loop, disk, tuning);
         Replica replica = new Replica(loop, peers, shelf);
         quorums = new Quorums(loop, peers, key -> shelf.get(key) != null);
         mender = new Mender(loop, peers, shelf, replica, tuning);

@@ -65,7 +65,7 @@ final class RealStore implements AutoCloseable {
         SocketNetwork network = new SocketNetwork(loop, Credentials.node("cluster", "secret", "token"));
         FolderDisk disk = new FolderDisk(folderOf(node));
         ObjectStore.Config config = new ObjectStore.Config(addresses, node, "logs", KEYS, Impose.LOCAL);
-        ObjectStore store = loop.call(() -> new ObjectStore(loop, network, disk, config, StoreTuning.DEFAULT));
+        ObjectStore store = loop.call(() -> new ObjectStore(loop, network, network, disk, config, StoreTuning.DEFAULT));
         network.listen(addresses.get(node));
         new HttpServer(
                 loop, new Address(LOOPBACK, endpoints.get(node).getPort()), ObjectStore.HTTP_LIMITS, store.handler());

@@ -298,6 +298,19 @@ class ReplicationTest {
     }
 
     @Test
+    void theLogsUploadsDoNotWaitBehindLargeObjects() {
+        Wires.Rule bulk = world.wires()
+                .hold(sent -> sent.request() instanceof StoreWrite write
+                        && write.entries().getFirst().bulk());
+        List<CompletableFuture<Entry>> large =
+                List.of(store.put(0, "c/snapshots/1", 300_000), store.put(0, "c/snapshots/2", 300_000));
+        world.await(store.put(0, "c/log/shared/1/o-1", 300_000));
+        assertThat(bulk.hits()).as("the two copies of one large object").isEqualTo(2);
+        bulk.lift();
+        large.forEach(world::await);
+    }
+
+    @Test
     void aFailedFsyncStopsTheNode() {
         AtomicReference<Throwable> cause = new AtomicReference<>();
         store.hosts[1].onFatal(cause::set);

@@ -62,7 +62,8 @@ final class SimStore {
                 .toList();
         hosts[node] = world.start(name(node), disk);
         try {
-            nodes[node] = new StoreNode(hosts[node], hosts[node].network(), disk, all, node, TUNING);
+            nodes[node] =
+                    new StoreNode(hosts[node], hosts[node].network(), hosts[node].network(), disk, all, node, TUNING);
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

@@ -68,6 +68,11 @@ public final class Host {
         return network;
     }
 
+    /** For calls that must not share connections with those of {@link #network}. It does not listen. */
+    public Network newNetwork() {
+        return decorator.network(loop, new SocketNetwork(eventLoop, node.credentials()));
+    }
+
     public MetadataClient metadata() {
         if (metadata == null) {
             metadata = sibling == null

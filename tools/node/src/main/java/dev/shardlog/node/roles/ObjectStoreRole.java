@@ -34,7 +34,7 @@ final class ObjectStoreRole {
                 keys,
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")));
         ObjectStore store = host.build(
-                () -> new ObjectStore(host.loop(), host.network(), node.disk(), settings, StoreTuning.DEFAULT));
+                () -> new ObjectStore(host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
         HttpServer server = new HttpServer(
                 host.eventLoop(),
                 config.httpListenAddress(),

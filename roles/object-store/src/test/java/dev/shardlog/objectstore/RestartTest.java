@@ -1,0 +1,85 @@
+package dev.shardlog.objectstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.World;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node that starts from its inventory, and compares digests with its peers. A sheet has 16 lines here. */
+class RestartTest {
+    private static final List<String> KEYS =
+            IntStream.range(100, 164).mapToObj(number -> "k" + number).toList();
+
+    private final SimStore store = new SimStore(1, 3);
+    private final World world = store.world;
+    private final SimDisk disk = store.disk(0);
+
+    @BeforeEach
+    void fill() {
+        KEYS.forEach(key -> world.await(store.put(0, key, 10)));
+        store.settle();
+    }
+
+    private List<String> sheets() {
+        return disk.list().stream()
+                .filter(name -> name.endsWith(Inventory.SUFFIX))
+                .toList();
+    }
+
+    @Test
+    void aListedFileIsNotOpenedAtTheStartAndItsDamageIsStillFound() {
+        store.objectFiles(0).forEach(file -> disk.flipBit(file, 20));
+        store.restart(0, disk);
+        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size());
+        store.awaitWhole();
+        assertThat(world.await(store.get(0, "k100"))).contains(10);
+        store.settle();
+        KEYS.forEach(key -> world.await(store.nodes[0].shelf().verify(key)));
+    }
+
+    @Test
+    void aDamagedSheetIsReplacedAndAVanishedFileIsNotClaimed() throws IOException {
+        String damaged = sheets().getFirst();
+        disk.flipBit(damaged, 60);
+        disk.delete(store.objectFiles(0).getLast());
+        store.restart(0, disk);
+        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size() - 1);
+        store.settle();
+        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size());
+        assertThat(sheets()).doesNotContain(damaged).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void sheetsGoWithTheirObjects() {
+        assertThat(sheets()).hasSize(4);
+        world.await(store.delete(0, KEYS));
+        store.settle();
+        assertThat(disk.list()).containsExactly("store");
+    }
+
+    @Test
+    void aDigestDependsOnEveryPartOfEveryEntry() {
+        List<Entry> entries = List.of(
+                new Entry("Aa", 1, 1, 1, 1),
+                new Entry("BB", 1, 1, 1, 1),
+                new Entry("Aa", 2, 1, 1, 1),
+                new Entry("Aa", 1, 2, 1, 1),
+                new Entry("Aa", 1, 1, 2, 1),
+                new Entry("Aa", 1, 1, 1, 2));
+        assertThat(entries.stream().map(entry -> Summary.digest(List.of(entry))))
+                .doesNotHaveDuplicates()
+                .doesNotContain(Summary.digest(List.of()));
+        String key = "0123456789abc";
+        assertThat(IntStream.rangeClosed(0, key.length())
+                        .mapToObj(at -> new StringBuilder(key + "x")
+                                .replace(at, at + 1, "_")
+                                .toString())
+                        .map(changed -> Summary.digest(List.of(Entry.tombstone(changed, 1)))))
+                .doesNotHaveDuplicates();
+    }
+}
