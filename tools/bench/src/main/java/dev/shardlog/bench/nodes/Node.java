@@ -214,6 +214,12 @@ public final class Node {
         }
     }
 
+    /** From now on, the end of its process is no death. */
+    synchronized void retire() {
+        boolean _ = isRunning();
+        process = null;
+    }
+
     void dismiss() {
         dismissed = true;
         Optional.ofNullable(process).ifPresent(ProcessHandle::destroyForcibly);

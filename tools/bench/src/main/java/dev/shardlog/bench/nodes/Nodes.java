@@ -5,6 +5,7 @@ import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.bucket.Impose;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.node.local.Manifest;
@@ -12,10 +13,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The processes of a cluster that this run has started. */
@@ -24,7 +26,10 @@ public final class Nodes {
     private final Path dir;
     private final Manifest manifest;
     private final Control control;
-    private final List<Node> all = new ArrayList<>();
+    private final List<Node> all = new CopyOnWriteArrayList<>();
+    private final List<Node> removed = new CopyOnWriteArrayList<>();
+    private final Impose imposed;
+    private final boolean fragile;
     private boolean closed;
 
     /** {@code fragile} says whether a power loss may come. */
@@ -33,7 +38,8 @@ public final class Nodes {
         this.cluster = cluster;
         this.dir = dir;
         this.manifest = cluster.manifest();
-        Impose imposed = store == null
+        this.fragile = fragile;
+        this.imposed = store == null
                 ? Impose.named(manifest.options().objectLatency())
                 : new Impose(
                         latency(store.putMs()),
@@ -42,9 +48,30 @@ public final class Nodes {
                         store.extraMsPerMib(),
                         new Impose.Trouble(1, store.errorFraction(), 0, 0, 0, 0));
         this.control = new Control(cluster.credentials());
-        for (Manifest.Entry entry : manifest.nodes()) {
-            all.add(new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed, fragile));
-        }
+        manifest.nodes().forEach(this::enlist);
+    }
+
+    private Node enlist(Manifest.Entry entry) {
+        Node node = new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed, fragile);
+        all.add(node);
+        return node;
+    }
+
+    /** Starts a new node, in its role's first backend. */
+    public Node add(Role role) throws IOException, InterruptedException {
+        String name = cluster.add(role, null, null);
+        Node node = enlist(cluster.manifest().node(name));
+        node.started();
+        return node;
+    }
+
+    /** Stops a node that has left the cluster, and deletes its data. */
+    public void remove(Node node) throws IOException, InterruptedException {
+        all.remove(node);
+        removed.add(node);
+        node.retire();
+        cluster.forget(node.name());
+        node.deleteData();
     }
 
     public void up() throws IOException, InterruptedException {
@@ -87,7 +114,7 @@ public final class Nodes {
     }
 
     public void judge(Verdict verdict) {
-        for (Node node : all) {
+        for (Node node : Stream.concat(all.stream(), removed.stream()).toList()) {
             List<String> deaths = node.deaths();
             verdict.check(Promise.NO_PROCESS_DIES, deaths.isEmpty(), () -> String.join("; ", deaths));
         }

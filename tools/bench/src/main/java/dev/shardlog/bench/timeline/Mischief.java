@@ -10,6 +10,7 @@ import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.ClusterOptions;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /**
- * Draws faults and switches from the seed, for as long as the load lasts.
+ * Draws faults, switches and {@link Changes} from the seed, for as long as the load lasts.
  *
  * <p>Faults come in rounds of one to three that overlap, each on another role. It stays within what the cluster is
  * built to survive: a disk is wiped or rolled back only in a round that began with the cluster green, one for each role
@@ -32,6 +33,8 @@ import java.util.stream.Collectors;
 final class Mischief {
     private static final double MEAN_SWITCH_GAP_S = 5;
     private static final int ROUNDS_PER_CALM = 4;
+    private static final int ROUNDS_PER_CHANGE = 8;
+    private static final int SWITCHES_PER_DRAIN = 4;
     private static final double GREEN_LIMIT_S = 120;
     /** Longer than it takes the cluster to notice a fault, so that a green from before the last one is not believed. */
     private static final double GREEN_FOR_S = 1.5;
@@ -40,6 +43,7 @@ final class Mischief {
     private final Timeline timeline;
     private final Nodes nodes;
     private final SplittableRandom random;
+    private final Changes changes;
     /** For each role, the event that last saved one of its disks. */
     private final Map<Role, String> saves = new EnumMap<>(Role.class);
 
@@ -50,6 +54,7 @@ final class Mischief {
         this.timeline = timeline;
         this.nodes = faults.nodes();
         this.random = stage.random("random faults");
+        this.changes = new Changes(stage, nodes);
     }
 
     List<Thread> start() {
@@ -60,25 +65,32 @@ final class Mischief {
         RandomGenerator own = stage.random("random switches");
         boolean toObjects = true;
         int number = 0;
-        for (double atS = MEAN_SWITCH_GAP_S;
-                atS < stage.scenario().durationS();
-                atS += MEAN_SWITCH_GAP_S * own.nextExponential()) {
+        for (double atS = MEAN_SWITCH_GAP_S; atS < stage.scenario().durationS(); ) {
             int first = own.nextInt(stage.shards());
             Shards some = own.nextBoolean() ? null : new Shards(first + "-" + own.nextInt(first, stage.shards()));
             String to = toObjects ? ClusterOptions.OBJECTS : ClusterOptions.BROKERS;
             timeline.fire(new Event.Switch("switch-" + ++number, atS, null, to, some));
             toObjects ^= own.nextInt(5) > 0;
+            atS += MEAN_SWITCH_GAP_S * own.nextExponential();
+            if (some == null && number % SWITCHES_PER_DRAIN == 0) {
+                String from = to.equals(ClusterOptions.OBJECTS) ? ClusterOptions.BROKERS : ClusterOptions.OBJECTS;
+                double untilS = Math.min(atS, stage.scenario().durationS());
+                stage.crew().start(() -> changes.drain(from, to, untilS));
+            }
         }
     }
 
-    private void failAtRandom() throws InterruptedException {
+    private void failAtRandom() throws IOException, InterruptedException {
         List<Role> roles = Arrays.stream(Role.values())
                 .filter(role -> !nodes.of(role.label()).isEmpty())
                 .collect(Collectors.toCollection(ArrayList::new));
         for (int round = 1; stage.clock().nowS() < stage.scenario().durationS(); round++) {
             boolean calm = round % ROUNDS_PER_CALM == 0;
-            if (calm && !awaitGreen()) {
+            if (calm && !calmDown()) {
                 return;
+            }
+            if (round % ROUNDS_PER_CHANGE == 1) {
+                changes.begin();
             }
             Collections.shuffle(roles, random);
             double startS = stage.clock().nowS();
@@ -95,7 +107,12 @@ final class Mischief {
             stage.crew().forEach(events.size(), events.size(), i -> () -> timeline.fire(events.get(i)));
             nodes.all().forEach(node -> node.forgetDisksExcept(saves.values()));
         }
-        awaitGreen();
+        calmDown();
+    }
+
+    private boolean calmDown() throws IOException, InterruptedException {
+        changes.finish().ifPresent(left -> saves.remove(left.role()));
+        return awaitGreen();
     }
 
     private boolean survivesLoss(Role role) {

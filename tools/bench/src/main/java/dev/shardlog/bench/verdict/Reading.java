@@ -54,7 +54,7 @@ public final class Reading {
             broken(Promise.TIMESTAMPS_NEVER_FALL, record, "at time " + record.timestamp() + ", after " + timestamp);
         }
         if (!record.segment().equals(segment)) {
-            endSegment();
+            endSegment(isCopy(record.segment()));
             segment = record.segment();
             backend = record.backend();
             segmentStart = record.position();
@@ -76,19 +76,26 @@ public final class Reading {
     /** Ends the pass. Only a consumer that {@code reachedTail} can be compared on its last segment. */
     public void close(boolean reachedTail) {
         if (reachedTail) {
-            endSegment();
+            endSegment(false);
         }
         verdict.tested(Promise.POSITIONS_ARE_DENSE, next - from);
         verdict.tested(Promise.TIMESTAMPS_NEVER_FALL, next - from);
         verdict.tested(Promise.A_POSITION_HAS_ONE_BACKEND, next - from);
     }
 
-    private void endSegment() {
+    /** A drain's copies have the epoch 0. */
+    private static boolean isCopy(String segment) {
+        return segment.matches("[0-9]+-0-[0-9]+");
+    }
+
+    /** A copy can replace its original at any position of a consumer's pass, so around one only equal spans compare. */
+    private void endSegment(boolean beforeCopy) {
         if (segment.isEmpty()) {
             return;
         }
         Digest mine = new Digest(consumer, backend, segmentStart, next, segmentHash);
-        Digest first = agreement.firstSeen.putIfAbsent(segment, mine);
+        Digest first = agreement.firstSeen.putIfAbsent(
+                beforeCopy || isCopy(segment) ? segment + "@" + segmentStart + "-" + next : segment, mine);
         if (first != null && !first.consumer().equals(consumer)) {
             verdict.tested(Promise.CONSUMERS_AGREE, next - segmentStart);
             if (!mine.agreesWith(first)) {

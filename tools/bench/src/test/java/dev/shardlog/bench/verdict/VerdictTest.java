@@ -143,6 +143,15 @@ class VerdictTest {
         assertBroken(CONSUMERS_AGREE);
     }
 
+    @Test
+    void consumersMayMeetADrainsCopyAtDifferentPositionsButNotWithOtherRecords() {
+        consume("x", seen(0, 1, "0-1-1", "brokers", A), seen(1, 1, "0-1-1", "brokers", B));
+        consume("y", seen(0, 1, "0-1-1", "brokers", A), seen(1, 1, "0-0-1", "objects", B));
+        assertThat(verdict.brokenPromises()).isEmpty();
+        consume("z", seen(0, 1, "0-1-1", "brokers", A), seen(1, 1, "0-0-1", "objects", A));
+        assertBroken(CONSUMERS_AGREE);
+    }
+
     /** The stock goes 5, 4, 3, 2. The get is called after the first sale is acknowledged, and returns before the third. */
     @ParameterizedTest
     @ValueSource(ints = {5, 4, 3, 2})

@@ -33,8 +33,8 @@ final class ObjectStoreRole {
                 config.bucket().name(),
                 keys,
                 Impose.named(requireNonNullElse(config.objectLatency(), "local")));
-        ObjectStore store = host.build(
-                () -> new ObjectStore(host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
+        ObjectStore store = host.build(() -> new ObjectStore(
+                host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
         HttpServer server = new HttpServer(
                 host.eventLoop(),
                 config.httpListenAddress(),
