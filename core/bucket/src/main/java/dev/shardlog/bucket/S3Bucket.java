@@ -129,7 +129,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
         return call(
-                steering.chooseForPut(key, loop.nowNs()),
+                steering.chooseForPut(root + key, loop.nowNs()),
                 s3 -> s3.putObject(
                                 put -> put.bucket(config.name())
                                         .key(root + key)
@@ -153,13 +153,15 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private CompletableFuture<Optional<byte[]>> fetch(String key, @Nullable String range) {
-        return call(s3 -> s3.getObject(
-                        get -> get.bucket(config.name()).key(root + key).range(range),
-                        AsyncResponseTransformer.toBytes())
-                .thenApply(found -> Optional.of(found.asByteArrayUnsafe()))
-                .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : failedFuture(error)));
+        return call(
+                steering.choose(root + key, loop.nowNs()),
+                s3 -> s3.getObject(
+                                get -> get.bucket(config.name()).key(root + key).range(range),
+                                AsyncResponseTransformer.toBytes())
+                        .thenApply(found -> Optional.of(found.asByteArrayUnsafe()))
+                        .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : failedFuture(error)));
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.shardlog.bucket;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /** Spreads calls over equivalent endpoints, and keeps them away from one that refuses or has gone quiet. */
 final class Steering {
@@ -26,12 +28,23 @@ final class Steering {
 
     /** The least busy of the endpoints in least doubt. Equals take turns. */
     int choose(long nowNs) {
+        return choose(endpoint -> true, nowNs);
+    }
+
+    /** The same, but a holder of the key comes first, which spares the bundled store a hop and does no harm elsewhere. */
+    int choose(String key, long nowNs) {
+        return choose(endpoint -> Holders.include(endpoint, outstanding.length, key), nowNs);
+    }
+
+    private int choose(IntPredicate preferred, long nowNs) {
+        Comparator<Integer> rank = Comparator.<Integer>comparingInt(endpoint -> doubt(endpoint, nowNs))
+                .thenComparing(endpoint -> !preferred.test(endpoint))
+                .thenComparingInt(endpoint -> outstanding[endpoint]);
         turn = (turn + 1) % outstanding.length;
         int best = turn;
         for (int step = 1; step < outstanding.length; step++) {
             int other = (turn + step) % outstanding.length;
-            int order = Integer.compare(doubt(other, nowNs), doubt(best, nowNs));
-            if (order < 0 || (order == 0 && outstanding[other] < outstanding[best])) {
+            if (rank.compare(other, best) < 0) {
                 best = other;
             }
         }
@@ -41,7 +54,7 @@ final class Steering {
     /** A PUT sent twice at once goes to one endpoint, which can then store it once. A later copy goes its own way. */
     int chooseForPut(String key, long nowNs) {
         if (!key.equals(lastPut.key()) || nowNs - lastPut.atNs() > AT_ONCE_NS) {
-            lastPut = new Put(key, choose(nowNs), nowNs);
+            lastPut = new Put(key, choose(key, nowNs), nowNs);
         }
         return lastPut.endpoint();
     }

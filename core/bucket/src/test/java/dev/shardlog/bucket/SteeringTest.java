@@ -35,6 +35,16 @@ class SteeringTest {
     }
 
     @Test
+    void aKeysCallsGoToItsHoldersHoweverBusyUntilTheyRefuse() {
+        Steering nine = new Steering(9, 0);
+        List<Integer> holders = List.of(7, 8, 0); // The hash of "a" is 97.
+        holders.forEach(holder -> nine.began(holder, 0));
+        assertThat(Stream.generate(() -> nine.choose("a", 0)).limit(9)).hasSameElementsAs(holders);
+        holders.forEach(holder -> nine.ended(holder, false, 0));
+        assertThat(nine.choose("a", 0)).isNotIn(holders);
+    }
+
+    @Test
     void aSilentEndpointGetsNoCallsUntilItAnswers() {
         steering.began(1, 0);
         assertThat(begin(10, SECOND_NS)).doesNotContain(1);

@@ -68,6 +68,7 @@ final class Mender {
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
+                    replica.raiseClock(nextFloor);
                     loop.schedule(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(shelf.size())), this::startPass);
                 },
                 failure -> {

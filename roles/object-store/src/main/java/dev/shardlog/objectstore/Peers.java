@@ -1,7 +1,9 @@
 package dev.shardlog.objectstore;
 
+import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.Messages.Fetched;
 import dev.shardlog.objectstore.Messages.StoreFetch;
 import dev.shardlog.objectstore.Messages.StoreWrite;
@@ -11,16 +13,15 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
 final class Peers {
-    private static final int COPIES = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration FETCH_PATIENCE = Duration.ofMillis(200);
 
@@ -61,14 +62,20 @@ final class Peers {
         return Math.min(2, count());
     }
 
-    /** How many answers are sure to include a quorum of every key's holders. */
-    int enoughForAnyKey() {
-        return Math.max(quorum(), count() - 1);
+    boolean holds(int node, String key) {
+        return Holders.include(node, count(), key);
     }
 
-    /** A key lives on three neighbours in the list. {@link String#hashCode} is specified, so it can place data. */
-    boolean holds(int node, String key) {
-        return Math.floorMod(node - Math.floorMod(key.hashCode(), count()), count()) < COPIES;
+    List<Integer> all() {
+        return IntStream.range(0, count()).boxed().toList();
+    }
+
+    /** The holders of any of these keys, from this node on. */
+    List<Integer> holders(List<String> keys) {
+        return IntStream.range(self, self + count())
+                .mapToObj(node -> node % count())
+                .filter(node -> keys.stream().anyMatch(key -> holds(node, key)))
+                .toList();
     }
 
     boolean sharesKeysWith(int node) {
@@ -104,13 +111,7 @@ final class Peers {
 
     /** Reads from this node if it can, and else from another holder. One that fails or is slow is passed over. */
     CompletableFuture<Fetched> fetch(Entry entry, int offset, int length) {
-        List<Integer> holders = new ArrayList<>();
-        for (int step = 0; step < count(); step++) {
-            if (holds((self + step) % count(), entry.key())) {
-                holders.add((self + step) % count());
-            }
-        }
-        Fetch fetch = new Fetch(holders, new StoreFetch(entry, offset, length));
+        Fetch fetch = new Fetch(holders(List.of(entry.key())), new StoreFetch(entry, offset, length));
         fetch.askNext();
         return fetch.result;
     }

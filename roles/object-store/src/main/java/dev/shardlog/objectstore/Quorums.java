@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries out clients' requests, on any node and with no leader. Each key is a register in the manner of Attiya,
  * Bar-Noy and Dolev: a write takes a version above a quorum's clocks, and a read shows an entry only once it is on two
- * disks. Every round waits for all nodes but one, so one slow node costs nothing.
+ * disks. A round asks the holders of its keys, and waits for all but one, so one slow node costs nothing.
  */
 final class Quorums {
     /** Part of an object. */
@@ -113,7 +113,7 @@ final class Quorums {
     }
 
     private CompletableFuture<Entry> writeNow(String key, byte[] contents, int checksum) {
-        return drawVersion().thenCompose(version -> {
+        return drawVersion(List.of(key)).thenCompose(version -> {
             Entry entry = new Entry(key, version, contents.length, checksum, loop.wallMicros() / 1000);
             return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
                     .thenApply(done -> entry);
@@ -121,7 +121,7 @@ final class Quorums {
     }
 
     CompletableFuture<Done> delete(List<String> keys) {
-        return drawVersion()
+        return drawVersion(keys)
                 .thenCompose(version -> spread(
                         keys.stream().map(key -> Entry.tombstone(key, version)).toList(),
                         (token, held) -> new StoreWrite(token, held, new byte[0])));
@@ -151,7 +151,7 @@ final class Quorums {
     }
 
     private CompletableFuture<Optional<Entry>> find(String key) {
-        return lookUp(new Span(key, "", 1))
+        return lookUp(peers.holders(List.of(key)), new Span(key, "", 1))
                 .thenCompose(found -> settle(found.rows().stream()
                         .filter(row -> row.newest().key().equals(key))
                         .toList()))
@@ -159,7 +159,7 @@ final class Quorums {
     }
 
     CompletableFuture<Listing> list(Span span) {
-        return lookUp(span)
+        return lookUp(peers.all(), span)
                 .thenCompose(found -> settle(found.rows()).thenCompose(live -> {
                     String resumeAfter = found.resumeAfter();
                     if (live.isEmpty() && resumeAfter != null) {
@@ -174,24 +174,30 @@ final class Quorums {
 
     /** Succeeds if enough nodes are caught up to serve requests. It also learns their tokens. */
     CompletableFuture<Map<Integer, Standing>> greet() {
-        return gather(node -> peers.call(node, new StoreHello()).thenApply(standing -> {
-            tokens[node] = standing.token();
-            if (!standing.caughtUp()) {
-                throw Failure.retryable(peers.address(node) + " is catching up");
-            }
-            return standing;
-        }));
+        return greet(peers.all());
     }
 
-    private CompletableFuture<Long> drawVersion() {
-        return greet().thenApply(standings -> {
+    private CompletableFuture<Map<Integer, Standing>> greet(List<Integer> nodes) {
+        return gather(
+                nodes,
+                node -> peers.call(node, new StoreHello()).thenApply(standing -> {
+                    tokens[node] = standing.token();
+                    if (!standing.caughtUp()) {
+                        throw Failure.retryable(peers.address(node) + " is catching up");
+                    }
+                    return standing;
+                }));
+    }
+
+    private CompletableFuture<Long> drawVersion(List<String> keys) {
+        return greet(peers.holders(keys)).thenApply(standings -> {
             standings.values().forEach(standing -> lastVersion = Math.max(lastVersion, standing.clock()));
             return ++lastVersion;
         });
     }
 
-    private CompletableFuture<Comparison> lookUp(Span span) {
-        return vote(ATTEMPTS, (node, token) -> peers.call(node, new StoreLookup(token, span)))
+    private CompletableFuture<Comparison> lookUp(List<Integer> nodes, Span span) {
+        return vote(nodes, ATTEMPTS, (node, token) -> peers.call(node, new StoreLookup(token, span)))
                 .thenApply(Comparison::of);
     }
 
@@ -213,32 +219,36 @@ final class Quorums {
         if (entries.isEmpty()) {
             return Done.now();
         }
-        return vote(ATTEMPTS, (node, token) -> {
+        return vote(peers.holders(entries.stream().map(Entry::key).toList()), ATTEMPTS, (node, token) -> {
                     List<Entry> held = entries.stream()
                             .filter(entry -> peers.holds(node, entry.key()))
                             .toList();
-                    return held.isEmpty() ? Done.now() : peers.call(node, request.apply(token, held));
+                    return peers.call(node, request.apply(token, held));
                 })
                 .thenApply(votes -> Done.DONE);
     }
 
     /** A round with the tokens known now. One stale token starts the next attempt, since another node may hang. */
     private <R> CompletableFuture<Map<Integer, R>> vote(
-            int attempts, BiFunction<Integer, Long, CompletableFuture<R>> ask) {
+            List<Integer> nodes, int attempts, BiFunction<Integer, Long, CompletableFuture<R>> ask) {
         long[] known = tokens.clone();
         CompletableFuture<Map<Integer, R>> result = new CompletableFuture<>();
         CompletableFuture<Done> stale = new CompletableFuture<>();
         loop.when(
-                stale.thenCompose(seen -> greet())
-                        .thenCompose(fresh -> result.isDone() ? result : vote(attempts - 1, ask)),
+                stale.thenCompose(seen -> greet(nodes))
+                        .thenCompose(fresh -> result.isDone() ? result : vote(nodes, attempts - 1, ask)),
                 result::complete,
                 result::completeExceptionally);
         loop.when(
-                gather(node -> ask.apply(node, known[node]).whenComplete((answer, error) -> {
-                    if (error != null && attempts > 1 && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
-                        stale.complete(Done.DONE);
-                    }
-                })),
+                gather(
+                        nodes,
+                        node -> ask.apply(node, known[node]).whenComplete((answer, error) -> {
+                            if (error != null
+                                    && attempts > 1
+                                    && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
+                                stale.complete(Done.DONE);
+                            }
+                        })),
                 result::complete,
                 failure -> {
                     if (!stale.isDone()) {
@@ -249,24 +259,24 @@ final class Quorums {
         return result;
     }
 
-    /** Asks every node, and completes as soon as enough have answered, or too many have failed. */
-    private <R> CompletableFuture<Map<Integer, R>> gather(IntFunction<CompletableFuture<R>> ask) {
+    /** Asks these nodes, and completes as soon as the answers include a quorum of each key's holders, or cannot. */
+    private <R> CompletableFuture<Map<Integer, R>> gather(List<Integer> nodes, IntFunction<CompletableFuture<R>> ask) {
         CompletableFuture<Map<Integer, R>> result = new CompletableFuture<>();
         Map<Integer, R> answers = new TreeMap<>();
         Map<Integer, Failure> failures = new TreeMap<>();
-        for (int each = 0; each < peers.count(); each++) {
-            int node = each;
+        int enough = Math.max(peers.quorum(), nodes.size() - 1);
+        for (int node : nodes) {
             loop.when(
                     ask.apply(node),
                     answer -> {
                         answers.put(node, answer);
-                        if (answers.size() == peers.enoughForAnyKey()) {
+                        if (answers.size() == enough) {
                             result.complete(new TreeMap<>(answers));
                         }
                     },
                     failure -> {
                         failures.put(node, failure);
-                        if (failures.size() > peers.count() - peers.enoughForAnyKey()) {
+                        if (failures.size() > nodes.size() - enough) {
                             result.completeExceptionally(failure);
                         }
                     });

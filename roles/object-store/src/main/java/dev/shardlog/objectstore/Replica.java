@@ -83,6 +83,11 @@ final class Replica {
         return Math.max(Math.max(clock, floor), shelf.newestVersion());
     }
 
+    /** Versions are drawn from a key's holders alone, so each must know of a floor well before it gets there. */
+    void raiseClock(long to) {
+        clock = Math.max(clock, to);
+    }
+
     void raiseFloor(long to) {
         floor = Math.max(floor, to);
     }

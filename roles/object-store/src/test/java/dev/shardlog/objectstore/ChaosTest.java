@@ -57,7 +57,7 @@ class ChaosTest {
         private int lastLoser = -1;
 
         Run(long seed) {
-            count = new int[] {3, 3, 3, 3, 3, 4, 5, 1}[(int) (seed % 8)];
+            count = new int[] {3, 3, 3, 3, 3, 4, 5, 1, 9}[(int) (seed % 9)];
             store = new SimStore(seed, count);
             world = store.world;
             random = world.random();

@@ -178,10 +178,12 @@ public final class Blueprint {
         return seats;
     }
 
+    /** The endpoints are in the stores' own order, which lets a client find the holders of a key. */
     private BucketPlace bundledBucket(List<Seat> seats) {
         return new BucketPlace(
                 seats.stream()
                         .filter(seat -> seat.site().role() == Role.OBJECT_STORE)
+                        .sorted(Comparator.comparing(Seat::name))
                         .map(seat -> NodeConfig.url(options.tls(), seat.site().host(), requireNonNull(seat.httpPort())))
                         .toList(),
                 "us-east-1",
