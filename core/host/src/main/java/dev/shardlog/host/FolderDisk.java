@@ -38,11 +38,16 @@ public final class FolderDisk implements Disk {
 
     @Override
     public List<String> list() throws IOException {
+        return names().stream()
+                .filter(name -> Files.isRegularFile(path(name)))
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public List<String> names() throws IOException {
         try (Stream<Path> paths = Files.list(folder)) {
-            return paths.filter(Files::isRegularFile)
-                    .map(path -> path.getFileName().toString())
-                    .sorted()
-                    .toList();
+            return paths.map(path -> path.getFileName().toString()).toList();
         }
     }
 

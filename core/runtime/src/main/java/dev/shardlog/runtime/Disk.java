@@ -37,6 +37,11 @@ public interface Disk {
     /** The names of all files, sorted. */
     List<String> list() throws IOException;
 
+    /** As {@link #list}, but in any order and perhaps with subfolders, which is far quicker among a million files. */
+    default List<String> names() throws IOException {
+        return list();
+    }
+
     /** Opens a file, creating it if it is absent. */
     File open(String name) throws IOException;
 

@@ -95,7 +95,7 @@ final class Shelf {
     }
 
     private void loadAll() throws IOException {
-        List<String> names = disk.list();
+        List<String> names = disk.names();
         Set<String> unknown = LinkedHashSet.newLinkedHashSet(names.size());
         List<String> sheets = new ArrayList<>();
         for (String name : names) {
