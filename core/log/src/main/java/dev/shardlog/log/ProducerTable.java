@@ -5,7 +5,6 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -40,8 +39,8 @@ final class ProducerTable {
     private static final int PRODUCER_BYTES = 20;
     private static final int RECEIPT_BYTES = 28;
 
-    private final Map<ProducerId, ArrayDeque<Receipt>> histories = new HashMap<>();
-    private final Map<ProducerId, ArrayDeque<Receipt>> keys = new HashMap<>();
+    private final Map<ProducerId, Receipts> histories = new HashMap<>();
+    private final Map<ProducerId, Receipts> keys = new HashMap<>();
     private final LogTuning tuning;
 
     /** An unknown producer issued before this may be a forgotten one. */
@@ -63,15 +62,9 @@ final class ProducerTable {
         table.watermarkMicros = checkpoint.position(Long.BYTES).getLong();
 
         for (int producers = checkpoint.getInt(); producers > 0; producers--) {
-            ArrayDeque<Receipt> history = table.historyOf(new ProducerId(checkpoint.getLong(), checkpoint.getLong()));
+            Receipts history = table.historyOf(new ProducerId(checkpoint.getLong(), checkpoint.getLong()));
             for (int receipts = checkpoint.getInt(); receipts > 0; receipts--) {
-                history.addLast(new Receipt(
-                        history,
-                        checkpoint.getLong(),
-                        checkpoint.getLong(),
-                        checkpoint.getLong(),
-                        checkpoint.getInt(),
-                        0));
+                history.add(checkpoint.getLong(), checkpoint.getLong(), checkpoint.getLong(), checkpoint.getInt(), 0);
             }
         }
         table.keyWatermarkMicros = checkpoint.hasRemaining() ? checkpoint.getLong() : 0;
@@ -80,32 +73,26 @@ final class ProducerTable {
 
     Match match(Entry entry) {
         ProducerId producer = entry.producer();
-        ArrayDeque<Receipt> history = tableOf(producer).get(producer);
+        Receipts history = tableOf(producer).get(producer);
         if (history == null
                 && (producer.isKey()
                         ? -producer.issuedMicros() < keyWatermarkMicros
                         : producer.issuedMicros() < watermarkMicros)) {
             return new Refused(Verdict.EXPIRED);
         }
-        if (history == null || entry.sequence() > history.getLast().sequence) {
-            long last = history == null ? 0 : history.getLast().sequence;
+        if (history == null || entry.sequence() > history.lastSequence()) {
+            long last = history == null ? 0 : history.lastSequence();
             if (entry.window() > 0 && entry.sequence() != last + 1) {
                 return new Refused(Verdict.OUT_OF_ORDER);
             }
             return history == null && isFull(producer) ? new Refused(Verdict.OVERLOADED) : FRESH;
         }
-        for (Receipt receipt : history) {
-            if (receipt.sequence == entry.sequence() && receipt.checksum == entry.checksum()) {
-                return new Resend(receipt);
-            }
-        }
-        return new Refused(Verdict.CONFLICT);
+        Receipt original = history.find(entry);
+        return original == null ? new Refused(Verdict.CONFLICT) : new Resend(original);
     }
 
     Receipt add(Entry entry, long position, long timestamp) {
-        ArrayDeque<Receipt> history = historyOf(entry.producer());
-        history.addLast(new Receipt(history, entry.sequence(), position, timestamp, entry.checksum(), entry.window()));
-        return history.getLast();
+        return historyOf(entry.producer()).add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
     }
 
     /** Whether enough producers are known that {@link #forget} should run before the table is full. */
@@ -130,7 +117,7 @@ final class ProducerTable {
         forgetKeys(released, nowMicros);
         long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept() : 0;
         histories.entrySet().removeIf(known -> {
-            Receipt last = known.getValue().getLast();
+            Receipt last = known.getValue().last();
             long issuedMicros = known.getKey().issuedMicros();
             boolean goes = (last.position < crowdedBelow || last.timestamp < idleSince)
                     && last.position < released
@@ -144,7 +131,7 @@ final class ProducerTable {
 
     private long lastPositionOfIdlestKept() {
         long[] positions = histories.values().stream()
-                .mapToLong(history -> history.getLast().position)
+                .mapToLong(history -> history.last().position)
                 .toArray();
         Arrays.sort(positions);
         return positions[positions.length - tuning.producers()];
@@ -154,7 +141,7 @@ final class ProducerTable {
     private void forgetKeys(long released, long nowMicros) {
         long loggedBefore = nowMicros - TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         keys.entrySet().removeIf(known -> {
-            Receipt receipt = known.getValue().getLast();
+            Receipt receipt = known.getValue().last();
             long issuedMicros = -known.getKey().issuedMicros();
             // A claim has no issue time: once it is forgotten, its key is free again.
             boolean isClaim =
@@ -172,15 +159,15 @@ final class ProducerTable {
     /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
     byte[] checkpoint(long asOf) {
         int size = HEADER_BYTES + Long.BYTES;
-        List<Map.Entry<ProducerId, ArrayDeque<Receipt>>> all = new ArrayList<>(histories.entrySet());
+        List<Map.Entry<ProducerId, Receipts>> all = new ArrayList<>(histories.entrySet());
         all.addAll(keys.entrySet());
-        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : all) {
-            size += PRODUCER_BYTES + RECEIPT_BYTES * known.getValue().size();
+        for (Map.Entry<ProducerId, Receipts> known : all) {
+            size += PRODUCER_BYTES + RECEIPT_BYTES * known.getValue().countBelow(asOf);
         }
         ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
         int producers = 0;
-        for (Map.Entry<ProducerId, ArrayDeque<Receipt>> known : all) {
-            if (known.getValue().getFirst().position < asOf) {
+        for (Map.Entry<ProducerId, Receipts> known : all) {
+            if (known.getValue().first().position < asOf) {
                 producers++;
                 put(out, known.getKey(), known.getValue(), asOf);
             }
@@ -193,30 +180,23 @@ final class ProducerTable {
         return Arrays.copyOf(out.array(), size);
     }
 
-    private static void put(ByteBuffer out, ProducerId producer, ArrayDeque<Receipt> history, long asOf) {
-        int countAt =
-                out.putLong(producer.issuedMicros()).putLong(producer.nonce()).position();
-        out.putInt(0);
-        int count = 0;
-        for (Receipt receipt : history) {
-            if (receipt.position < asOf) {
-                count++;
-                out.putLong(receipt.sequence).putLong(receipt.position).putLong(receipt.timestamp);
-                out.putInt(receipt.checksum);
-            }
+    private static void put(ByteBuffer out, ProducerId producer, Receipts history, long asOf) {
+        out.putLong(producer.issuedMicros()).putLong(producer.nonce()).putInt(history.countBelow(asOf));
+        for (Receipt receipt = history.first(); receipt != null && receipt.position < asOf; receipt = receipt.next) {
+            out.putLong(receipt.sequence).putLong(receipt.position).putLong(receipt.timestamp);
+            out.putInt(receipt.checksum);
         }
-        out.putInt(countAt, count);
     }
 
     private boolean isFull(ProducerId newcomer) {
         return tableOf(newcomer).size() >= (newcomer.isKey() ? maxKeys() : tuning.producers() * 5L / 4);
     }
 
-    private Map<ProducerId, ArrayDeque<Receipt>> tableOf(ProducerId producer) {
+    private Map<ProducerId, Receipts> tableOf(ProducerId producer) {
         return producer.isKey() ? keys : histories;
     }
 
-    private ArrayDeque<Receipt> historyOf(ProducerId producer) {
-        return tableOf(producer).computeIfAbsent(producer, unknown -> new ArrayDeque<>(2));
+    private Receipts historyOf(ProducerId producer) {
+        return tableOf(producer).computeIfAbsent(producer, unknown -> new Receipts());
     }
 }

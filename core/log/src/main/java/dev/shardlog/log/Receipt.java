@@ -1,22 +1,24 @@
 package dev.shardlog.log;
 
 import dev.shardlog.protocol.Append.Verdict;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /** Where an entry lies, kept for as long as its producer may resend it. */
 final class Receipt {
-    private final ArrayDeque<Receipt> history;
+    private final Receipts history;
     final long sequence;
     final long position;
     final long timestamp;
     final int checksum;
     private final int window;
+    /** The same producer's next. */
+    @Nullable
+    Receipt next;
+
     private @Nullable Waiter waiter;
     private int entry;
 
-    /** {@code history} is the producer's receipts in order, which the caller adds this one to. */
-    Receipt(ArrayDeque<Receipt> history, long sequence, long position, long timestamp, int checksum, int window) {
+    Receipt(Receipts history, long sequence, long position, long timestamp, int checksum, int window) {
         this.history = history;
         this.sequence = sequence;
         this.position = position;
@@ -44,10 +46,7 @@ final class Receipt {
      * the log: if a cut or a takeover left it out, the receipt before it would be the producer's last again.
      */
     void released() {
-        long oldestNeeded = sequence - Math.max(0, window - 1);
-        while (history.getFirst().sequence < oldestNeeded) {
-            history.removeFirst();
-        }
+        history.dropBelow(sequence - Math.max(0, window - 1));
         tell(Verdict.LOGGED);
     }
 }

@@ -38,9 +38,16 @@ public final class Block {
     private final byte[] array;
     private final int at;
 
+    /** Copies of what is asked for again after the bytes have left the processor's cache. */
+    private final int size;
+
+    private final int span;
+
     private Block(byte[] array, int at) {
         this.array = array;
         this.at = at;
+        this.size = Bytes.getInt(array, at + SIZE_AT);
+        this.span = Bytes.getInt(array, at + SPAN_AT);
     }
 
     /** Makes a block in place, from an array whose payload starts at {@link #HEADER_BYTES}. */
@@ -119,7 +126,7 @@ public final class Block {
     }
 
     public int span() {
-        return Bytes.getInt(array, at + SPAN_AT);
+        return span;
     }
 
     /** The offset of the block that follows. */
@@ -129,7 +136,7 @@ public final class Block {
 
     /** Bytes, with the header. */
     public int size() {
-        return Bytes.getInt(array, at + SIZE_AT);
+        return size;
     }
 
     /** The payload, between the position and limit of a buffer over the shared array. Do not write to it. */

@@ -9,51 +9,42 @@ import java.util.Map;
  * The newest released batches of a writer's shards, within one budget. The oldest go first, whatever their shard.
  *
  * <p>They are copied into one ring. As objects they would live just long enough for the collector to move each of them,
- * with the loop stopped meanwhile. An address counts all the bytes that have ever entered the ring.
+ * with the loop stopped meanwhile. An address counts all the bytes that have ever entered the ring, so it also tells
+ * whether they have been overwritten, and adding a batch reads nothing from the ring.
  *
  * <pre>
- * 0                                  8          16     20     24      28   32
- * | address of the shard's previous  | position | span | size | shard |    | block, padded to 32 bytes
+ * 0                                  8          16     20
+ * | address of the shard's previous  | position | size | block
  * </pre>
  */
 final class TailCache {
     private static final int POSITION_AT = 8;
-    private static final int SPAN_AT = 16;
-    private static final int SIZE_AT = 20;
-    private static final int SHARD_AT = 24;
-    private static final int HEADER_BYTES = 32;
-
-    /** The shard of what fills the ring's end when the next block does not fit there. */
-    private static final int FILLER = -1;
+    private static final int SIZE_AT = 16;
+    private static final int HEADER_BYTES = 20;
+    private static final long NOWHERE = Long.MIN_VALUE;
 
     /** Joined blocks, of which the first starts at {@code position}. */
     record Run(long position, byte[] blocks) {}
 
-    /** A shard's batches cover the positions from {@code first} up to {@code next}. */
+    /** A shard's batches cover the positions up to {@code next}, and none below {@code first}. */
     private static final class Kept {
-        final long sinceAddress;
-        long newestAddress;
+        long newestAddress = NOWHERE;
         long first;
         long next;
-
-        Kept(long sinceAddress) {
-            this.sinceAddress = sinceAddress;
-        }
     }
 
     private final int capacity;
     private final Map<Integer, Kept> byShard = new HashMap<>();
     private ByteBuffer ring = ByteBuffer.allocate(0);
-    private long oldestAddress;
     private long endAddress;
 
     TailCache(long limitBytes) {
-        this.capacity = Math.toIntExact(limitBytes / HEADER_BYTES * HEADER_BYTES);
+        this.capacity = Math.toIntExact(limitBytes);
     }
 
     /** Starts keeping a shard's batches. A writer that nobody follows spends no memory. */
     void follow(int shard) {
-        byShard.computeIfAbsent(shard, unfollowed -> new Kept(endAddress));
+        byShard.computeIfAbsent(shard, unfollowed -> new Kept());
         if (ring.capacity() == 0) {
             ring = ByteBuffer.allocate(capacity);
         }
@@ -70,38 +61,39 @@ final class TailCache {
             return;
         }
         int size = batch.block().size();
-        if (footprint(size) > capacity) {
-            byShard.put(shard, new Kept(endAddress));
+        if (HEADER_BYTES + size > capacity) {
+            kept.newestAddress = NOWHERE;
             return;
         }
         int restBytes = capacity - indexOf(endAddress);
-        if (footprint(size) > restBytes) {
-            claim(FILLER, restBytes - HEADER_BYTES);
+        if (HEADER_BYTES + size > restBytes) {
+            endAddress += restBytes;
         }
-        long address = claim(shard, size);
-        int at = indexOf(address);
-        ring.putLong(at, kept.newestAddress)
-                .putLong(at + POSITION_AT, batch.position())
-                .putInt(at + SPAN_AT, batch.block().span());
-        batch.block().copyTo(ring.position(at + HEADER_BYTES));
-        if (kept.first == kept.next) {
-            kept.first = batch.position();
-        }
-        kept.newestAddress = address;
+        ring.position(indexOf(endAddress))
+                .putLong(kept.newestAddress)
+                .putLong(batch.position())
+                .putInt(size);
+        batch.block().copyTo(ring);
+        kept.newestAddress = endAddress;
         kept.next = batch.next();
+        endAddress += HEADER_BYTES + size;
     }
 
     /** Batches from the one that covers {@code from}: at least one, or none if that one is not kept. */
     Run read(int shard, long from, int maxBytes) {
         Kept kept = byShard.get(shard);
-        if (kept == null || from < kept.first || from >= kept.next) {
+        if (kept == null || from < kept.first || from >= kept.next || !isIntact(kept.newestAddress)) {
             return new Run(from, new byte[0]);
         }
         // Readers are nearly always near the end, so the search starts there.
         int last = indexOf(kept.newestAddress);
         int first = last;
         int bytes = sizeAt(first);
-        while (ring.getLong(first + POSITION_AT) > from) {
+        while (positionAt(first) > from) {
+            if (!isIntact(ring.getLong(first))) {
+                kept.first = positionAt(first);
+                return new Run(from, new byte[0]);
+            }
             first = previous(first);
             bytes += sizeAt(first);
         }
@@ -113,26 +105,15 @@ final class TailCache {
             bytes -= sizeAt(at);
             ring.get(at + HEADER_BYTES, blocks, bytes, sizeAt(at));
         }
-        return new Run(ring.getLong(first + POSITION_AT), blocks);
+        return new Run(positionAt(first), blocks);
     }
 
-    private long claim(int shard, int size) {
-        long address = endAddress;
-        endAddress += footprint(size);
-        while (endAddress - oldestAddress > capacity) {
-            dropOldest();
-        }
-        ring.putInt(indexOf(address) + SIZE_AT, size).putInt(indexOf(address) + SHARD_AT, shard);
-        return address;
+    private boolean isIntact(long address) {
+        return address >= endAddress - capacity;
     }
 
-    private void dropOldest() {
-        int at = indexOf(oldestAddress);
-        Kept kept = byShard.get(ring.getInt(at + SHARD_AT));
-        if (kept != null && oldestAddress >= kept.sinceAddress) {
-            kept.first = ring.getLong(at + POSITION_AT) + ring.getInt(at + SPAN_AT);
-        }
-        oldestAddress += footprint(sizeAt(at));
+    private long positionAt(int at) {
+        return ring.getLong(at + POSITION_AT);
     }
 
     private int previous(int at) {
@@ -145,9 +126,5 @@ final class TailCache {
 
     private int indexOf(long address) {
         return (int) (address % capacity);
-    }
-
-    private static int footprint(int size) {
-        return HEADER_BYTES + Math.ceilDiv(size, HEADER_BYTES) * HEADER_BYTES;
     }
 }
