@@ -6,8 +6,11 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +29,19 @@ final class Fetcher {
     /** The bytes that cost about as much to move as one more request does. */
     private static final int REQUEST_COST_BYTES = 128 << 10;
 
+    private final Loop loop;
     private final Store store;
     private final ObjectCache recent;
     private final ObjectCache old;
     private final Map<String, CompletableFuture<Optional<byte[]>>> loading = new HashMap<>();
+    private final Deque<Runnable> queuedLoads = new ArrayDeque<>();
+    private final long maxLoadingBytes;
+    private long loadingBytes;
 
     Fetcher(ServiceContext context, Store store) {
+        this.loop = context.loop();
         this.store = store;
+        this.maxLoadingBytes = context.tuning().shareBytes();
         this.recent = new ObjectCache(context.tuning().shareBytes());
         this.old = new ObjectCache(context.tuning().shareBytes());
     }
@@ -70,7 +79,7 @@ final class Fetcher {
                 return fetchRange(segment, extent);
             }
             object.rentBytes = 0;
-            whole = load(object.key);
+            whole = load(object);
         }
         // The copy keeps a waiting read from holding on to whole objects.
         return whole.thenApply(contents -> contents.map(all -> blocks(segment, extent, slice(all, extent), 0)))
@@ -96,15 +105,30 @@ final class Fetcher {
         return cached == null ? loading.get(key) : completedFuture(Optional.of(cached));
     }
 
+    /** Loads wait their turn, since a few small reads can each ask for hundreds of large objects. */
     @SuppressWarnings("FutureReturnValueIgnored") // The map's copy of the future is not the one that reports.
-    private CompletableFuture<Optional<byte[]>> load(String key) {
-        CompletableFuture<Optional<byte[]>> whole = store.get(key);
-        loading.put(key, whole);
-        return whole.whenComplete((contents, error) -> {
-            loading.remove(key);
-            if (error == null) {
-                contents.ifPresent(all -> old.put(key, all));
-            }
+    private CompletableFuture<Optional<byte[]>> load(StoredObject object) {
+        CompletableFuture<Optional<byte[]>> whole = new CompletableFuture<>();
+        loading.put(object.key, whole);
+        queuedLoads.add(() -> {
+            loadingBytes += object.bytes;
+            loop.when(store.get(object.key), whole::complete, whole::completeExceptionally);
         });
+        CompletableFuture<Optional<byte[]>> kept = whole.whenComplete((contents, error) -> {
+            loading.remove(object.key);
+            loadingBytes -= object.bytes;
+            if (error == null) {
+                contents.ifPresent(all -> old.put(object.key, all));
+            }
+            startLoads();
+        });
+        startLoads();
+        return kept;
+    }
+
+    private void startLoads() {
+        while (loadingBytes < maxLoadingBytes && !queuedLoads.isEmpty()) {
+            queuedLoads.remove().run();
+        }
     }
 }

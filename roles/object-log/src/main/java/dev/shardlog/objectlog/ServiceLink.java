@@ -31,6 +31,8 @@ final class ServiceLink {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
+    private static final long MIN_WINDOW_BYTES = 4L * MESSAGE_BYTES;
+    private static final int WINDOW_GROWTH_DIVISOR = 6;
     private static final int MIN_BACKOFF_MS = 10;
     private static final int MAX_BACKOFF_MS = 320;
 
@@ -48,6 +50,10 @@ final class ServiceLink {
     private List<SegmentId> closed = new ArrayList<>();
     private Registry.@Nullable Server server;
     private long inFlightBytes;
+
+    /** A refusal wastes every message behind it too, so the link then sends less, and slowly more again. */
+    private long windowBytes = MAX_IN_FLIGHT_BYTES;
+
     private long headwayNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private boolean backingOff;
@@ -162,10 +168,7 @@ final class ServiceLink {
             List.copyOf(appenders).forEach(appender -> appender.breakOff(Intake.over()));
             return;
         }
-        while (server != null
-                && !backingOff
-                && inFlightBytes < MAX_IN_FLIGHT_BYTES
-                && !(ready.isEmpty() && closed.isEmpty())) {
+        while (server != null && !backingOff && inFlightBytes < windowBytes && !(ready.isEmpty() && closed.isEmpty())) {
             sendMessage(server.address());
         }
     }
@@ -196,11 +199,17 @@ final class ServiceLink {
                 network.call(address, request, APPEND_TIMEOUT, part -> apply(sent, part)),
                 progress -> {
                     backoffMs = MIN_BACKOFF_MS;
+                    if (progress.missed().length == 0) {
+                        windowBytes = Math.min(MAX_IN_FLIGHT_BYTES, windowBytes + charge / WINDOW_GROWTH_DIVISOR);
+                    }
                     apply(sent, progress);
                     finish(sent, charge);
                 },
                 failure -> {
                     over |= failure.kind() == Failure.Kind.SEALED;
+                    if (failure.kind() == Failure.Kind.OVERLOADED) {
+                        windowBytes = Math.clamp(inFlightBytes - charge, MIN_WINDOW_BYTES, windowBytes);
+                    }
                     backOff();
                     finish(sent, charge);
                 });

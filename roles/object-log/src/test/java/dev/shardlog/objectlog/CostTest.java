@@ -93,6 +93,44 @@ class CostTest {
     }
 
     @Test
+    void aWriterThatWasRefusedSendsItsNextBacklogLittleMoreThanOnce() {
+        Scene scene = new Scene(1, ObjectTuning.DEFAULT.withMemory(64 << 20));
+        scene.world.wires().skipEncoding();
+        scene.bucket.setSpeed(Speed.S3);
+        long[] sentBytes = {0};
+        scene.world.wires().drop(message -> {
+            if (!message.answer() && message.request() instanceof Messages.UploadBlocks upload) {
+                sentBytes[0] += upload.blocks().length;
+            }
+            return false;
+        });
+        List<TestAppender> appenders = open(scene, 16);
+        Runnable drainBacklog = () -> {
+            sentBytes[0] = 0;
+            appenders.forEach(appender -> IntStream.range(0, 20).forEach(block -> appender.append(1, 100_000)));
+            scene.until("confirmation", () -> appenders.stream().allMatch(TestAppender::allDurable));
+        };
+        drainBacklog.run();
+        assertThat(sentBytes[0] / 32e6).as("the first meets refusals").isGreaterThan(1.3);
+        long millis = scene.millisFor(drainBacklog);
+        System.out.printf(">> a backlog of 32 MB took %d ms, and %.0f MB of messages%n", millis, sentBytes[0] / 1e6);
+        assertThat(sentBytes[0] / 32e6).isBetween(1.0, 1.3);
+    }
+
+    @Test
+    void aReadLoadsFewWholeObjectsAtOnce() {
+        Scene scene = new Scene(1, ObjectTuning.DEFAULT.withMemory(7 * 50_000));
+        TestAppender appender = scene.open(0);
+        scene.write(100, 10_000, List.of(appender));
+        SimBucket.Rule slow = scene.bucket.hold(call -> call.verb() == Verb.GET);
+        var read = scene.verify(appender, 0, 100, 1 << 20);
+        scene.pass(100);
+        assertThat(slow.hits()).isEqualTo(5);
+        slow.lift();
+        scene.world.await(read);
+    }
+
+    @Test
     void aTakeoverReadsFromMemory() {
         Scene scene = new Scene(1, ObjectTuning.DEFAULT);
         scene.bucket.setSpeed(Speed.S3);
