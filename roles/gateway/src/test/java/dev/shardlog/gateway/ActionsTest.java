@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -56,6 +57,16 @@ class ActionsTest {
         served.send("PUT", "/things/_doc/a?timeout=1ms", "{}").isRefusal(503, "may or may not be in the log");
         assertThat(served.<String>look(cluster -> cluster.numbersSent.getLast()))
                 .isEqualTo(numbers.getFirst().replace("/1", "/2"));
+    }
+
+    @Test
+    void theWaitForTheMetadataIsTakenFromTheWaitForTheLog() {
+        served.change(cluster -> {
+            cluster.syncDelay = Duration.ofMillis(300);
+            cluster.appendFailure = new Failure(Failure.Kind.GONE, "forgotten");
+        });
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
+        assertThat(served.<Duration>look(cluster -> cluster.lastPatience)).isLessThanOrEqualTo(Duration.ofMillis(1500));
     }
 
     @Test

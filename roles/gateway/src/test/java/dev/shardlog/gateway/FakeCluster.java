@@ -68,6 +68,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     long trialMicros = 1500;
     Failure appendFailure;
     final List<String> numbersSent = new ArrayList<>();
+    Duration syncDelay = Duration.ZERO;
     Duration lastPatience;
     Duration lastWait;
 
@@ -182,7 +183,9 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     @Override
     public CompletableFuture<ClusterState> sync() {
-        return fromLeader(() -> state);
+        return syncDelay.isZero()
+                ? fromLeader(() -> state)
+                : loop.sleep(syncDelay).thenApply(woken -> state);
     }
 
     @Override

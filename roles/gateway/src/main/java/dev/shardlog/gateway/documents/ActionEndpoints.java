@@ -156,6 +156,7 @@ public final class ActionEndpoints {
         Duration patience = call.query().containsKey("timeout")
                 ? call.duration("timeout", LONGEST_TIMEOUT)
                 : WriteEndpoints.PATIENCE;
+        long deadlineNs = loop.nowNs() + patience.toNanos();
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
         return offload.run(
                         call.body().length,
@@ -163,7 +164,7 @@ public final class ActionEndpoints {
                                 .map(action -> allowed(action, call.caller()))
                                 .map(Item::new)
                                 .toList())
-                .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, patience, call.body().length))
+                .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, deadlineNs, call.body().length))
                         .thenCompose(acks -> refresh.equals("false")
                                 ? completedFuture(true)
                                 : documents.reveal(acks).handle((done, error) -> error == null))

@@ -36,10 +36,10 @@ final class ActionWriter {
     private static final int ID_BYTES = 15;
 
     /**
-     * @param patience how long the writes are held for shards that cannot take them yet
+     * @param deadlineNs until when the writes are held for shards that cannot take them yet
      * @param bytes about how large they are
      */
-    record Request(List<Item> items, @Nullable IdempotencyKey key, Duration patience, long bytes) {}
+    record Request(List<Item> items, @Nullable IdempotencyKey key, long deadlineNs, long bytes) {}
 
     private final Loop loop;
     private final ClusterCalls cluster;
@@ -65,12 +65,7 @@ final class ActionWriter {
                     resolve(state, request.items());
                     return request.key() == null ? refuseIdleDeletes(state, request.items()) : Done.now();
                 })
-                .thenCompose(ready -> {
-                    long deadlineNs = loop.nowNs() + request.patience().toNanos();
-                    return request.key() == null
-                            ? logOwn(request, deadlineNs)
-                            : logKeyed(request, request.key(), deadlineNs);
-                })
+                .thenCompose(ready -> request.key() == null ? logOwn(request) : logKeyed(request, request.key()))
                 .thenCompose(logged -> {
                     List<Item> items = request.items().stream()
                             .filter(item -> item.ack != null)
@@ -121,18 +116,18 @@ final class ActionWriter {
                 });
     }
 
-    private CompletableFuture<Boolean> logOwn(Request request, long deadlineNs) {
+    private CompletableFuture<Boolean> logOwn(Request request) {
         ProducerPool.Turn turn = producers.borrow();
         ProducerId seed = ProducerId.issue(loop);
-        return log(request, turn.producer(), turn.sequence(), seed, deadlineNs)
+        return log(request, turn.producer(), turn.sequence(), seed)
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
-    private CompletableFuture<Boolean> logKeyed(Request request, IdempotencyKey key, long deadlineNs) {
+    private CompletableFuture<Boolean> logKeyed(Request request, IdempotencyKey key) {
         return offload.run(request.bytes(), () -> key.claim(request.items()))
                 .thenCompose(claim -> cluster.appendChecked(
-                        ProducerId.claiming(key.hash()), 1, List.of(claim), request.patience(), (write, ack) -> {}))
+                        ProducerId.claiming(key.hash()), 1, List.of(claim), patienceLeft(request), (write, ack) -> {}))
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.CONFLICT
@@ -147,8 +142,7 @@ final class ActionWriter {
                             request,
                             ProducerId.claimed(key.hash(), claimMicros),
                             1,
-                            new ProducerId(claimMicros, key.hash()),
-                            deadlineNs);
+                            new ProducerId(claimMicros, key.hash()));
                 });
     }
 
@@ -157,8 +151,7 @@ final class ActionWriter {
      *
      * @param seed unique to the request, and the same for its resends; it makes the generated ids
      */
-    private CompletableFuture<Boolean> log(
-            Request request, ProducerId producer, long sequence, ProducerId seed, long deadlineNs) {
+    private CompletableFuture<Boolean> log(Request request, ProducerId producer, long sequence, ProducerId seed) {
         List<Item> items =
                 request.items().stream().filter(item -> item.failure == null).toList();
         if (items.isEmpty()) {
@@ -167,25 +160,28 @@ final class ActionWriter {
         return offload.run(request.bytes(), () -> toWrites(items, seed, request.key() != null))
                 .thenCompose(writes -> loop.retry(
                                 OVERLOAD_PAUSE,
-                                () -> deadlineNs - loop.nowNs() > OVERLOAD_PAUSE.toNanos(),
-                                () -> append(request, producer, sequence, writes, items, deadlineNs))
+                                () -> request.deadlineNs() - loop.nowNs() > OVERLOAD_PAUSE.toNanos(),
+                                () -> append(request, producer, sequence, writes, items))
                         .handle((acks, error) -> error != null && giveUp(items, Failure.of(error))));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     private CompletableFuture<List<Ack>> append(
-            Request request,
-            ProducerId producer,
-            long sequence,
-            List<Write> writes,
-            List<Item> items,
-            long deadlineNs) {
-        Duration patience = Duration.ofNanos(Math.max(OVERLOAD_PAUSE.toNanos(), deadlineNs - loop.nowNs()));
+            Request request, ProducerId producer, long sequence, List<Write> writes, List<Item> items) {
+
         return offload.run(
                         request.bytes(),
                         () -> cluster.appendChecked(
-                                producer, sequence, writes, patience, (write, ack) -> items.get(write).ack = ack))
+                                producer,
+                                sequence,
+                                writes,
+                                patienceLeft(request),
+                                (write, ack) -> items.get(write).ack = ack))
                 .thenCompose(Function.identity());
+    }
+
+    private Duration patienceLeft(Request request) {
+        return Duration.ofNanos(Math.max(OVERLOAD_PAUSE.toNanos(), request.deadlineNs() - loop.nowNs()));
     }
 
     /** Never a 429, which clients take to mean that nothing happened. */
