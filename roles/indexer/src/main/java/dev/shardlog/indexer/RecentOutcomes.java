@@ -5,29 +5,86 @@ import dev.shardlog.search.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
 
 /** The outcomes of a partition's latest writes, until their gateways have asked for them. It lives on the loop. */
 final class RecentOutcomes {
     /** Well past the longest that a gateway waits between a write's ack and its outcome. */
     private static final Duration KEPT = Duration.ofMinutes(2);
 
-    private static final int RUN_BYTES = 160;
-    private static final int OUTCOME_BYTES = 48;
+    /** A page is forgotten as a whole, so it takes outcomes only while it is young and small. */
+    private static final Duration PAGE_SPAN = Duration.ofSeconds(1);
+
+    private static final int PAGES_IN_BUDGET = 512;
+    private static final int PAGE_BYTES = 256;
+    private static final int DETAIL_BYTES = 64;
+    private static final List<Outcome.Kind> KINDS = List.of(Outcome.Kind.values());
 
     /** The outcomes at consecutive positions of one shard. */
     record Run(int slot, long from, List<Outcome> outcomes) {}
 
-    private record Kept(Run run, long sinceNs, long bytes) {}
+    /** Runs that follow each other, in a few arrays. The collector would spend much time on millions of objects. */
+    private static final class Page {
+        final int slot;
+        final long from;
+        final long sinceNs;
+        final Map<Integer, byte[]> details = new HashMap<>();
+        byte[] kinds = {};
+
+        /** A version and a seq_no for each outcome, up to the last that is more than {@link Outcome#ACCEPTED}. */
+        long[] numbers = {};
+
+        int size;
+        long detailBytes;
+
+        Page(int slot, long from, long sinceNs) {
+            this.slot = slot;
+            this.from = from;
+            this.sinceNs = sinceNs;
+        }
+
+        @SuppressWarnings("EnumOrdinal") // It never leaves this class.
+        void add(Outcome outcome) {
+            kinds = ArrayUtil.grow(kinds, size + 1);
+            kinds[size] = (byte) outcome.kind().ordinal();
+            if (outcome.kind() != Outcome.Kind.ACCEPTED) {
+                numbers = ArrayUtil.grow(numbers, 2 * size + 2);
+                numbers[2 * size] = outcome.version();
+                numbers[2 * size + 1] = outcome.seqNo();
+            }
+            if (outcome.detail().length > 0) {
+                details.put(size, outcome.detail());
+                detailBytes += DETAIL_BYTES + outcome.detail().length;
+            }
+            size++;
+        }
+
+        Outcome get(int place) {
+            Outcome.Kind kind = KINDS.get(kinds[place]);
+            return kind == Outcome.Kind.ACCEPTED
+                    ? Outcome.ACCEPTED
+                    : new Outcome(
+                            kind,
+                            numbers[2 * place],
+                            numbers[2 * place + 1],
+                            details.getOrDefault(place, Outcome.NO_DETAIL));
+        }
+
+        long bytes() {
+            return PAGE_BYTES + kinds.length + (long) Long.BYTES * numbers.length + detailBytes;
+        }
+    }
 
     private final Loop loop;
     private final long maxBytes;
-    private final List<NavigableMap<Long, Run>> bySlot = new ArrayList<>();
-    private final ArrayDeque<Kept> oldestFirst = new ArrayDeque<>();
+    private final List<NavigableMap<Long, Page>> bySlot = new ArrayList<>();
+    private final ArrayDeque<Page> oldestFirst = new ArrayDeque<>();
     private long bytes;
 
     RecentOutcomes(Loop loop, int slots, long maxBytes) {
@@ -38,30 +95,39 @@ final class RecentOutcomes {
 
     /** Makes room first, so that the newest runs are there for whoever waits for them. */
     void add(List<Run> runs) {
-        while (!oldestFirst.isEmpty()
-                && (bytes > maxBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs(), KEPT))) {
-            Kept oldest = oldestFirst.removeFirst();
-            bySlot.get(oldest.run().slot()).remove(oldest.run().from());
+        while (!oldestFirst.isEmpty() && (bytes > maxBytes || loop.hasElapsed(oldestFirst.getFirst().sinceNs, KEPT))) {
+            Page oldest = oldestFirst.removeFirst();
+            bySlot.get(oldest.slot).remove(oldest.from);
             bytes -= oldest.bytes();
         }
         long nowNs = loop.nowNs();
         for (Run run : runs) {
-            long size = RUN_BYTES;
-            for (Outcome outcome : run.outcomes()) {
-                size += outcome.kind() == Outcome.Kind.ACCEPTED ? Long.BYTES : OUTCOME_BYTES + outcome.detail().length;
-            }
-            bySlot.get(run.slot()).put(run.from(), run);
-            oldestFirst.addLast(new Kept(run, nowNs, size));
-            bytes += size;
+            Page page = pageFor(run, nowNs);
+            bytes -= page.bytes();
+            run.outcomes().forEach(page::add);
+            bytes += page.bytes();
         }
     }
 
+    private Page pageFor(Run run, long nowNs) {
+        Map.Entry<Long, Page> last = bySlot.get(run.slot()).lastEntry();
+        if (last != null
+                && last.getKey() + last.getValue().size == run.from()
+                && nowNs - last.getValue().sinceNs < PAGE_SPAN.toNanos()
+                && last.getValue().bytes() < maxBytes / PAGES_IN_BUDGET) {
+            return last.getValue();
+        }
+        Page page = new Page(run.slot(), run.from(), nowNs);
+        bySlot.get(run.slot()).put(run.from(), page);
+        oldestFirst.addLast(page);
+        bytes += page.bytes();
+        return page;
+    }
+
     Outcome at(int slot, long position) {
-        Map.Entry<Long, Run> before = bySlot.get(slot).floorEntry(position);
-        return before == null
-                        || position - before.getKey()
-                                >= before.getValue().outcomes().size()
+        Map.Entry<Long, Page> before = bySlot.get(slot).floorEntry(position);
+        return before == null || position - before.getKey() >= before.getValue().size
                 ? Outcome.FORGOTTEN
-                : before.getValue().outcomes().get((int) (position - before.getKey()));
+                : before.getValue().get((int) (position - before.getKey()));
     }
 }
