@@ -146,7 +146,7 @@ final class Effects {
         byte[] source = write.doc();
         if (!replaces) {
             JsonObject present = new JsonObject(requireNonNull(old).source());
-            byte[] values = write.op() == Op.ADD ? present.sums(new JsonObject(write.doc())) : write.doc();
+            byte[] values = write.op() == Op.ADD ? present.sums(JsonObject.checked(write.doc())) : write.doc();
             // Only the new values are checked, since a mapping judges each value by itself.
             if (!isMapped(mapping, values)) {
                 return null;

@@ -2,6 +2,7 @@ package dev.shardlog.indexer.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.indexer.store.JsonSpans.Span;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.search.values.Values;
@@ -9,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -17,6 +17,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.io.NumberInput;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
@@ -42,33 +43,22 @@ public final class JsonObject {
             .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
-    /** The name's opening quote is at {@code start}. */
-    private record Span(JsonToken kind, int start, int valueStart, int end) {}
-
     private final byte[] bytes;
-    private final Map<String, Span> members = new LinkedHashMap<>();
+    private final Map<String, Span> members;
 
-    /** Throws a {@link JacksonException} or a {@link Failure} unless the bytes are one object. */
+    /** @param bytes one object that a {@link DocumentWalker} has accepted, or that was made here from such objects */
     public JsonObject(byte[] bytes) {
         this.bytes = bytes;
+        this.members = JsonSpans.of(bytes);
+    }
+
+    /** Throws a {@link JacksonException} or a {@link Failure} unless the bytes are one object. */
+    public static JsonObject checked(byte[] bytes) {
         try (JsonParser parser = enter(bytes)) {
-            parser.nextToken();
-            int start = offset(parser);
-            while (parser.currentToken() == JsonToken.PROPERTY_NAME) {
-                String name = parser.currentName();
-                JsonToken kind = parser.nextToken();
-                int valueStart = offset(parser);
-                parser.skipChildren().nextToken();
-                int next = offset(parser);
-                int end = next;
-                while (bytes[end - 1] == ',' || bytes[end - 1] <= ' ') {
-                    end--;
-                }
-                members.put(name, new Span(kind, start, valueStart, end));
-                start = next;
-            }
+            parser.skipChildren();
             leave(parser);
         }
+        return new JsonObject(bytes);
     }
 
     /** A parser that stands on the opening brace. */
@@ -110,10 +100,13 @@ public final class JsonObject {
 
     /** Whether {@link #merge} would change no value, however the two spell it. */
     public boolean holds(JsonObject patch) {
-        return patch.members.entrySet().stream().allMatch(member -> {
+        for (Map.Entry<String, Span> member : patch.members.entrySet()) {
             Span old = members.get(member.getKey());
-            return old != null && holds(old, patch, member.getValue());
-        });
+            if (old == null || !holds(old, patch, member.getValue())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean holds(Span old, JsonObject patch, Span change) {
@@ -123,10 +116,20 @@ public final class JsonObject {
         return old.kind() == change.kind()
                 && switch (old.kind()) {
                     case START_OBJECT -> new JsonObject(value(old)).holds(new JsonObject(patch.value(change)));
-                    case START_ARRAY, VALUE_STRING, VALUE_NUMBER_FLOAT ->
-                        EXACT.readTree(value(old)).equals(EXACT.readTree(patch.value(change)));
+                    // Two decimals whose nearest doubles differ are not equal, and need no exact reading.
+                    case VALUE_NUMBER_FLOAT ->
+                        nearestDouble(old) == patch.nearestDouble(change) && isEqual(old, patch, change);
+                    case START_ARRAY, VALUE_STRING -> isEqual(old, patch, change);
                     default -> false;
                 };
+    }
+
+    private boolean isEqual(Span old, JsonObject patch, Span change) {
+        return EXACT.readTree(value(old)).equals(EXACT.readTree(patch.value(change)));
+    }
+
+    private double nearestDouble(Span number) {
+        return NumberInput.parseDouble(new String(value(number), UTF_8), true);
     }
 
     /** The patch that adds these amounts to this object's numbers, exactly. Absent and null count as 0. */
@@ -167,9 +170,5 @@ public final class JsonObject {
 
     private static ByteBuffer separate(ByteBuffer out) {
         return out.position() > 1 ? out.put((byte) ',') : out;
-    }
-
-    private static int offset(JsonParser parser) {
-        return (int) parser.currentTokenLocation().getByteOffset();
     }
 }
