@@ -84,7 +84,7 @@ final class Applier implements Notes.Documents {
                 .mapToObj(slot -> new Notes(this, partition.shards().get(slot), positions[slot]))
                 .toList();
         this.view = store.acquire();
-        this.lookup = new Lookup(view.getIndexReader());
+        this.lookup = store.lookupIn(view);
     }
 
     /** Applies as much as the mappings in {@code state} and the memory budget allow. */
@@ -198,7 +198,7 @@ final class Applier implements Notes.Documents {
     IndexSearcher forgetIndexed() throws IOException {
         IndexSearcher previous = view;
         view = store.acquire();
-        lookup = new Lookup(view.getIndexReader());
+        lookup = store.lookupIn(view);
         indexing = Map.of();
         purging = List.of();
         return previous;

@@ -3,12 +3,10 @@ package dev.shardlog.indexer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
-import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.NIOFSDirectory;
-import org.slf4j.LoggerFactory;
 
 /** Where an indexer keeps Lucene's files. */
 public interface IndexFolders {
@@ -33,16 +31,7 @@ public interface IndexFolders {
 
             @Override
             public MergeScheduler newMergeScheduler() {
-                ConcurrentMergeScheduler scheduler = new ConcurrentMergeScheduler() {
-                    @Override
-                    protected void handleMergeException(Throwable cause) {
-                        // The failure has closed the writer, so the next refresh starts a rebuild.
-                        LoggerFactory.getLogger(IndexFolders.class).warn("a merge failed: {}", cause.toString());
-                    }
-                };
-                // Room for several merges, so that a large one does not stall refreshes.
-                scheduler.setMaxMergesAndThreads(8, 2);
-                return scheduler;
+                return new Merges();
             }
         };
     }

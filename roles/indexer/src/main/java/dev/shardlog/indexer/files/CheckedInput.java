@@ -125,7 +125,10 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         letGo(position);
         long inFile = offset + position;
         int index = (int) (inFile >>> PAGE_SHIFT);
-        byte[] page = worthCaching ? file.page(index) : file.cachedPage(index);
+        byte[] page = file.cachedPage(index);
+        if (page == null && worthCaching && !PageCache.isPassingThrough()) {
+            page = file.page(index);
+        }
         if (page != null) {
             hold(page, (long) index << PAGE_SHIFT, page.length);
         } else {

@@ -1,8 +1,10 @@
 package dev.shardlog.indexer.files;
 
+import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ public final class PageCache {
     static final int PAGE_SHIFT = 14;
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
+    private static final ScopedValue<Boolean> PASSING = ScopedValue.newInstance();
+
     private final long maxBytes;
 
     /** The open files. Eviction has reached page {@code hand} of the first. */
@@ -26,6 +30,18 @@ public final class PageCache {
 
     public PageCache(long maxBytes) {
         this.maxBytes = maxBytes;
+    }
+
+    /** Runs a merge, whose scans should not fill the cache with files that are about to be deleted. */
+    public static void passingThrough(IORunnable merge) throws IOException {
+        ScopedValue.where(PASSING, true).call(() -> {
+            merge.run();
+            return true;
+        });
+    }
+
+    static boolean isPassingThrough() {
+        return PASSING.isBound();
     }
 
     synchronized long bytes() {

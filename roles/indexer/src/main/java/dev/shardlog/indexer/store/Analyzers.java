@@ -1,7 +1,9 @@
 package dev.shardlog.indexer.store;
 
+import dev.shardlog.indexer.segment.TextDraft;
 import dev.shardlog.search.mapping.Analysis;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
@@ -11,25 +13,17 @@ import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.document.TextField;
-import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.BytesRef;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
-    /** Keeps a phrase from matching across two values of an array. */
-    private static final int GAP_BETWEEN_VALUES = 100;
-
     private static final Analyzer ENGLISH = new EnglishAnalyzer();
     private static final Analyzer STANDARD = new Analyzer() {
         @Override
         protected TokenStreamComponents createComponents(String field) {
             StandardTokenizer words = new StandardTokenizer();
             return new TokenStreamComponents(words, new LowerCaseFilter(words));
-        }
-
-        @Override
-        public int getPositionIncrementGap(String field) {
-            return GAP_BETWEEN_VALUES;
         }
     };
 
@@ -45,14 +39,21 @@ public final class Analyzers {
         };
     }
 
-    /** A field that brings its own analyser, since a writer knows no mappings. */
-    static IndexableField field(String name, Analysis analysis, String text) {
-        return new org.apache.lucene.document.Field(name, text, TextField.TYPE_NOT_STORED) {
-            @Override
-            public TokenStream tokenStream(Analyzer writers, TokenStream reuse) {
-                return of(analysis).tokenStream(name, text);
+    /** Adds the text's words, and returns how many stop words follow the last. */
+    static int add(Analysis analysis, String text, TextDraft field) {
+        try (TokenStream tokens = of(analysis).tokenStream("", text)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                BytesRef word = term.getBytesRef();
+                field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
             }
-        };
+            tokens.end();
+            return step.getPositionIncrement();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
     }
 
     /** Stops at {@code most} words. */

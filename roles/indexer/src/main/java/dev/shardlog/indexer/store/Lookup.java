@@ -21,13 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class Lookup {
     private static final class Keys {
         final LeafReader segment;
+        final KeyFilter filter;
         final TermsEnum terms;
         final BinaryDocValues documents;
 
         @Nullable
         PostingsEnum postings;
 
-        Keys(LeafReader segment) throws IOException {
+        Keys(LeafReader segment, KeyFilter filter) throws IOException {
+            this.filter = filter;
             this.segment = segment;
             this.terms = Terms.getTerms(segment, Schema.KEY).iterator();
             this.documents = Schema.documentsOf(segment);
@@ -36,16 +38,17 @@ public final class Lookup {
 
     private final List<Keys> newestFirst = new ArrayList<>();
 
-    public Lookup(IndexReader reader) throws IOException {
+    Lookup(IndexReader reader, KeyFilters filters) throws IOException {
         for (LeafReaderContext leaf : reader.leaves().reversed()) {
-            newestFirst.add(new Keys(leaf.reader()));
+            newestFirst.add(new Keys(leaf.reader(), filters.of(leaf.reader())));
         }
     }
 
     public @Nullable Document find(String key) throws IOException {
         BytesRef term = new BytesRef(key);
+        long hash = KeyFilter.hash(term);
         for (Keys keys : newestFirst) {
-            if (keys.terms.seekExact(term)) {
+            if (keys.filter.mayHold(hash) && keys.terms.seekExact(term)) {
                 PostingsEnum docs = keys.terms.postings(keys.postings, PostingsEnum.NONE);
                 keys.postings = docs;
                 Bits live = keys.segment.getLiveDocs();

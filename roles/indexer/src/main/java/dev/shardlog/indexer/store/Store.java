@@ -3,8 +3,8 @@ package dev.shardlog.indexer.store;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.indexer.files.CheckedFolder;
+import dev.shardlog.indexer.segment.QuickCodec;
 import dev.shardlog.search.Partition;
-import dev.shardlog.search.mapping.Analysis;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,17 +17,21 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.SearcherFactory;
 import org.apache.lucene.search.SearcherManager;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's Lucene index. One lane writes to it, and any may take a view. Each commit holds whole batches and
@@ -37,6 +41,7 @@ public final class Store {
     private static final String OWNER = "owner";
     private static final String POSITIONS = "positions";
     private static final int FORMAT = 1;
+    private static final long LEAST_DRAFT_BYTES = 1 << 20;
 
     /** A commit whose files stay until {@link #unpin}. */
     public record Pin(IndexCommit commit, long[] positions, List<IndexFiles.Identity> files) {}
@@ -44,8 +49,10 @@ public final class Store {
     private final CheckedFolder folder;
     private final String owner;
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+    private final KeyFilters filters = new KeyFilters();
     private final IndexWriter writer;
     private final SearcherManager views;
+    private final long bufferBytes;
     private long[] positions;
 
     /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
@@ -55,6 +62,7 @@ public final class Store {
     public Store(CheckedFolder folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
             throws IOException {
         this.folder = folder;
+        this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
         this.owner = ownerOf(clusterId, partition);
         this.positions = DirectoryReader.indexExists(folder)
                 ? positionsOf(SegmentInfos.readLatestCommit(folder))
@@ -64,15 +72,33 @@ public final class Store {
         policy.setNoCFSRatio(0);
         this.writer = new IndexWriter(
                 folder,
-                new IndexWriterConfig(Analyzers.of(Analysis.STANDARD))
+                new IndexWriterConfig()
+                        .setCodec(new QuickCodec())
                         .setIndexDeletionPolicy(pins)
                         .setMergePolicy(policy)
                         .setMergeScheduler(merges)
-                        .setUseCompoundFile(false)
+                        .setMergedSegmentWarmer(filters::of)
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setCommitOnClose(false)
                         .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
-        this.views = new SearcherManager(writer, null);
+        try {
+            this.views = new SearcherManager(writer, new Filtering());
+        } catch (IOException | RuntimeException unreadable) {
+            // The writer's lock would keep the folder from being opened again.
+            IOUtils.closeWhileHandlingException(writer, folder);
+            throw unreadable;
+        }
+    }
+
+    /** Gives new segments their filters before a view shows them, so that the apply lane never waits for one. */
+    private final class Filtering extends SearcherFactory {
+        @Override
+        public IndexSearcher newSearcher(IndexReader reader, @Nullable IndexReader previous) throws IOException {
+            for (LeafReaderContext leaf : reader.leaves()) {
+                filters.of(leaf.reader());
+            }
+            return super.newSearcher(reader, previous);
+        }
     }
 
     /** Throws unless the newest commit is this partition's and every byte of it verifies. Deletes all else. */
@@ -109,15 +135,22 @@ public final class Store {
     /** Indexes a batch, and makes it searchable. */
     public void write(Batch batch) throws IOException {
         torn = true;
+        writer.deleteDocuments(batch.changes().entrySet().stream()
+                .filter(entry -> entry.getValue().replaces())
+                .map(entry -> new Term(Schema.KEY, entry.getKey()))
+                .toArray(Term[]::new));
+        Drafter drafter = new Drafter();
         for (Map.Entry<String, Batch.Change> entry : batch.changes().entrySet()) {
             Batch.Change change = entry.getValue();
-            Term replaced = change.replaces() ? new Term(Schema.KEY, entry.getKey()) : null;
             if (change.document() != null) {
-                writer.updateDocument(replaced, Schema.fieldsOf(change.shard(), change.mapping(), change.document()));
-            } else if (replaced != null) {
-                writer.deleteDocuments(replaced);
+                drafter.add(entry.getKey(), change.shard(), change.mapping(), change.document());
+            }
+            if (drafter.draft().bytes() > bufferBytes) {
+                drafter.draft().addTo(writer);
+                drafter = new Drafter();
             }
         }
+        drafter.draft().addTo(writer);
         for (Batch.Purge purge : batch.purges()) {
             writer.deleteDocuments(purge.query());
         }
@@ -155,6 +188,10 @@ public final class Store {
     /** The newest view, which the caller must {@link #release}. */
     public IndexSearcher acquire() throws IOException {
         return views.acquire();
+    }
+
+    public Lookup lookupIn(IndexSearcher view) throws IOException {
+        return new Lookup(view.getIndexReader(), filters);
     }
 
     public static void release(IndexSearcher view) throws IOException {
