@@ -25,7 +25,7 @@ final class Access {
     final Metadata metadata;
     final Mappings mappings = new Mappings();
 
-    private final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
+    final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
 
     Access(Loop loop, Metadata metadata, Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
@@ -61,13 +61,17 @@ final class Access {
 
     CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {
         return persist(() -> tails.apply(shards).thenApply(found -> {
-            for (int shard : shards) {
-                if (!found.containsKey(shard)) {
-                    throw Failure.retryable("shard " + shard + " has no writer that can confirm its tail");
-                }
-            }
+            shards.forEach(shard -> tailIn(found, shard));
             return found;
         }));
+    }
+
+    static long tailIn(Map<Integer, Long> tails, int shard) {
+        Long tail = tails.get(shard);
+        if (tail == null) {
+            throw Failure.retryable("shard " + shard + " has no writer that can confirm its tail");
+        }
+        return tail;
     }
 
     <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {

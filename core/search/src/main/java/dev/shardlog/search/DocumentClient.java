@@ -1,13 +1,10 @@
 package dev.shardlog.search;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
@@ -30,7 +27,7 @@ public final class DocumentClient {
 
     final Access access;
 
-    private final Replicas getters;
+    private final Gets gets;
     private final OutcomeFinder outcomes;
     private final Map<Integer, Long> floors = new TreeMap<>();
     private CompletableFuture<Done> raising = Done.now();
@@ -38,7 +35,7 @@ public final class DocumentClient {
 
     DocumentClient(Access access, Network network) {
         this.access = access;
-        this.getters = new Replicas(access.loop, network, access.metadata);
+        this.gets = new Gets(access, network);
         this.outcomes = new OutcomeFinder(access, network);
     }
 
@@ -46,8 +43,9 @@ public final class DocumentClient {
     public CompletableFuture<Got> get(String name, String id) {
         return access.begin()
                 // A replica knows from the log whether an index is still there, so most gets need no metadata.
-                .thenCompose(state ->
-                        Names.isAlias(state, name) ? completedFuture(new Messages.Found(false, null)) : ask(name, id))
+                .thenCompose(state -> Names.isAlias(state, name)
+                        ? completedFuture(new Messages.Found(false, null, 0))
+                        : gets.get(name, id))
                 .thenCompose(found -> found.indexExists()
                         ? completedFuture(new Got(name, found.document()))
                         : resolveAndGet(name, id));
@@ -56,7 +54,7 @@ public final class DocumentClient {
     private CompletableFuture<Got> resolveAndGet(String name, String id) {
         return access.persist(() -> access.view().thenCompose(view -> {
             String index = access.mappings.resolve(view.state(), name).name();
-            return ask(index, id).thenApply(found -> {
+            return gets.get(index, id).thenApply(found -> {
                 // Either the index has been deleted since, and an alias may stand for another, or it is very new.
                 if (!found.indexExists()) {
                     throw Failure.retryable("the replica that was asked has no index [" + index + "]");
@@ -64,15 +62,6 @@ public final class DocumentClient {
                 return new Got(index, found.document());
             });
         }));
-    }
-
-    private CompletableFuture<Messages.Found> ask(String index, String id) {
-        WriteRules.checkIndex(index);
-        ClusterState state = access.metadata.state();
-        int shard = Write.shardOf(index, id, state.shards().size());
-        return access.tailsOf(List.of(shard))
-                .thenApply(found -> new Messages.GetDocument(shard, requireNonNull(found.get(shard)), index, id))
-                .thenCompose(get -> getters.any(state.shard(shard).replicas(), again -> get));
     }
 
     /** A state in which to look up where writes to these names go. Only aliases and new names cost a round trip. */

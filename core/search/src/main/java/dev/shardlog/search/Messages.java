@@ -15,7 +15,8 @@ public final class Messages {
     /** Reads a document once every write below {@code tail} has been applied to its shard. */
     public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}
 
-    public record Found(boolean indexExists, @Nullable Document document) {}
+    /** @param applied it reflects every write below this position */
+    public record Found(boolean indexExists, @Nullable Document document, long applied) {}
 
     /** Asks what some writes did, once they have been applied. */
     public record GetOutcomes(List<Places> partitions) implements Request<Outcomes> {}

@@ -11,6 +11,7 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.search.query.Search;
 import dev.shardlog.search.query.Statistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +114,13 @@ final class Scatter {
                             : replicas.any(group.replicas(), preference.hashCode(), asking));
         }
         return Futures.all(answers);
+    }
+
+    /** Whether a search goes to the same replicas, with the same floors, in both states. */
+    static boolean isAlike(ClusterState one, ClusterState other) {
+        return one.version() == other.version()
+                || (Arrays.equals(Refreshes.floors(one), Refreshes.floors(other))
+                        && Partition.all(one).equals(Partition.all(other)));
     }
 
     private List<Group> groups(ClusterState state) {

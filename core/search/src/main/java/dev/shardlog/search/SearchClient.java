@@ -33,8 +33,7 @@ public final class SearchClient {
         this.access = new Access(loop, metadata, tails);
         this.getters = new Replicas(loop, network, metadata);
         this.scatter = new Scatter(loop, network, metadata);
-        this.searching = new Searching(
-                loop, access.mappings, scatter, () -> access.begin().thenCompose(ready -> access.view()));
+        this.searching = new Searching(access, scatter);
         this.documents = new DocumentClient(access, network);
     }
 

@@ -159,7 +159,7 @@ final class Applier implements Notes.Documents {
     /** Reads a document of the index that has this name at the shard's present position. */
     Messages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
         String scope = notes.get(slot).scopeOf(name);
-        return new Messages.Found(mappings.find(state, scope) != null, find(scope, id));
+        return new Messages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
     }
 
     /** Known only for the writes of requests that have an idempotency key. */

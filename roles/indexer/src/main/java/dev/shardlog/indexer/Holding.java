@@ -208,6 +208,10 @@ final class Holding {
         return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
     }
 
+    boolean isBehind() {
+        return replica != null && replica.lag().isBehind();
+    }
+
     boolean isIdle() {
         return idle;
     }

@@ -43,6 +43,7 @@ public final class Indexer {
 
     private boolean passing;
     private boolean warm = true;
+    private boolean behind;
     private boolean closed;
 
     public Indexer(
@@ -66,7 +67,7 @@ public final class Indexer {
                 new Mappings(),
                 loop.worker("chores"));
         this.presence = presence;
-        this.searches = new Searches(loop, tuning.searchLanes());
+        this.searches = new Searches(new SearchLanes(loop, tuning.searchLanes(), () -> behind));
         network.serve(
                 Messages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));
@@ -113,6 +114,7 @@ public final class Indexer {
         }
         follow(state);
         holdings.forEach(Holding::tick);
+        behind = holdings.stream().anyMatch(Holding::isBehind);
         Map<String, Long> figures = new TreeMap<>();
         figures.put("partitions", (long) holdings.size());
         figures.put(

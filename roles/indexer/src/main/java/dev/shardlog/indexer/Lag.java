@@ -65,6 +65,11 @@ final class Lag {
         return millis() > TOLERATED.toMillis();
     }
 
+    /** Whether it is well on the way to lagging, for want of writes that it knows of. */
+    boolean isBehind() {
+        return tails.size() == shards.size() && millis() > TOLERATED.toMillis() / 2;
+    }
+
     long millis() {
         return probing ? TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs) : 0;
     }

@@ -207,6 +207,9 @@ final class Replica {
             throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
         }
         int slot = slotOf(get.shard());
+        if (applied[slot] < get.tail()) {
+            around.log().hurry();
+        }
         queuedGets++;
         return waiters.until(() -> applied[slot] >= get.tail())
                 .thenCompose(reached ->

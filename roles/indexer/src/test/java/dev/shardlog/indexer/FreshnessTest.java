@@ -3,14 +3,17 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
 import dev.shardlog.search.JsonReply;
 import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -64,6 +67,29 @@ class FreshnessTest {
 
         warm.complete(Done.DONE);
         rig.awaitReady();
+    }
+
+    @Test
+    void aGetOfAQuietShardDoesNotKeepAnEarlyAnswerThatLacksAWrite() {
+        for (int get = 0; get < 3; get++) {
+            assertThat(rig.get("shop", "a").at("/_source/n").intValue()).isOne();
+        }
+        rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
+        rig.append(Write.upsert("shop", "a", "{\"n\":2}"));
+        rig.world.after(Duration.ofMillis(500), rig.cutFromLog::clear);
+        assertThat(rig.get("shop", "a").at("/_source/n").intValue()).isEqualTo(2);
+    }
+
+    @Test
+    void aSearchSentByAnOutdatedStateIsSentAgain() {
+        rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        // Another node's refresh, which has not reached this one's copy of the metadata.
+        long[] tails = rig.log.stream().mapToLong(List::size).toArray();
+        long version = rig.state.values().get("refreshed").version();
+        rig.commit(new Command.Put(Map.of("refreshed", version), Map.of("refreshed", Wire.encode(tails)), List.of()));
+        rig.world.after(Duration.ofMillis(500), rig.cutFromLog::clear);
+        assertThat(rig.count("shop", ALL)).isEqualTo(2);
     }
 
     @Test

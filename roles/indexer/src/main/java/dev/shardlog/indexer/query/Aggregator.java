@@ -2,7 +2,6 @@ package dev.shardlog.indexer.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.search.query.Aggregation;
 import dev.shardlog.search.query.Aggregation.Bucket;
 import dev.shardlog.search.query.Aggregation.Partial;
@@ -16,16 +15,13 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSet;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.FixedBitSet;
@@ -35,76 +31,64 @@ import org.jspecify.annotations.Nullable;
  * Computes the aggregations of one search, a level at a time: it divides a set of documents into buckets, chooses
  * among them, and only then goes into those chosen. So nesting does not multiply the buckets that are held.
  */
-public final class Aggregator {
-    private static final long MAX_HELD_BYTES = 128 << 20;
-
-    /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
-    private static final long MAX_STEPS = 200_000_000;
-
+final class Aggregator {
     private static final int STEPS_TO_OPEN_A_SEGMENT = 50;
+    private static final int STEPS_PER_CHARGE = 1 << 16;
     private static final int BUCKET_BYTES = 128;
     private static final int DOCUMENT_SET_BYTES = 256;
 
-    private interface Visitor {
-        void visit(int doc) throws IOException;
+    /** Takes a column, and the chosen documents of its segment, starting with the one that they are at. */
+    private interface SegmentReader {
+        void read(Columns values, DocIdSetIterator docs, LeafReaderContext segment) throws IOException;
     }
 
-    private final IndexSearcher searcher;
+    /** Takes the next of a document's values. */
+    private interface ValueReader {
+        void readOne(Columns values, int doc) throws IOException;
+    }
+
+    private final Scoring searcher;
     private final Search search;
+    private final TermKeys termKeys;
     private final int maxDoc;
-    private long heldBytes;
-    private long steps;
+    private final Budget budget = new Budget();
     private int buckets;
 
-    public Aggregator(IndexSearcher searcher, Search search) {
+    Aggregator(Scoring searcher, Search search, TermKeys termKeys) {
         this.searcher = searcher;
         this.search = search;
+        this.termKeys = termKeys;
         this.maxDoc = searcher.getIndexReader().maxDoc();
     }
 
-    public List<Partial> run(Search.Scope scope, Translator translator, Query query) throws IOException {
+    List<Partial> run(Search.Scope scope, Translator translator, Query query) throws IOException {
         return search.aggregations().isEmpty()
                 ? List.of()
                 : new Pass(scope, translator).all(search.aggregations(), matches(query));
     }
 
     private DocIdSet matches(Query query) throws IOException {
-        DocIdSetBuilder found = new DocIdSetBuilder(maxDoc);
-        Weight weight = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
-        for (LeafReaderContext leaf : searcher.getLeafContexts()) {
-            Scorer scorer = weight.scorer(leaf);
-            Bits live = leaf.reader().getLiveDocs();
-            forEach(scorer == null ? DocIdSetIterator.empty() : scorer.iterator(), doc -> {
-                if (live == null || live.get(doc)) {
-                    found.grow(1).add(leaf.docBase + doc);
-                }
-            });
-        }
-        return found.build();
+        DocIdSet found = searcher.search(query, new Matches(maxDoc));
+        budget.spend(found.iterator().cost());
+        return found;
     }
 
-    private void forEach(DocIdSetIterator docs, Visitor visitor) throws IOException {
-        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-            spend(1);
-            visitor.visit(doc);
+    private void read(Columns values, DocIdSetIterator docs, LeafReaderContext segment, ValueReader reader)
+            throws IOException {
+        int end = segment.docBase + segment.reader().maxDoc();
+        int steps = 0;
+        for (int doc = docs.docID(); doc < end; doc = docs.nextDoc()) {
+            int count = values.moveTo(doc - segment.docBase);
+            steps += 1 + count;
+            if (steps >= STEPS_PER_CHARGE) {
+                budget.spend(steps);
+                steps = 0;
+            }
+            for (int i = 0; i < count; i++) {
+                reader.readOne(values, doc);
+            }
         }
-    }
-
-    private void spend(long work) {
-        steps += work;
-        if (steps > MAX_STEPS) {
-            throw Failure.invalid("the aggregations read over " + MAX_STEPS
-                    + " documents and values on one indexer, which is the limit");
-        }
-    }
-
-    private void hold(long bytes) {
-        heldBytes += bytes;
-        if (heldBytes > MAX_HELD_BYTES) {
-            throw Failure.invalid(
-                    "the aggregations need over " + (MAX_HELD_BYTES >> 20)
-                            + " MiB on one indexer, which is the limit; narrow the query, or group by a field with fewer values");
-        }
+        budget.spend(steps);
     }
 
     /** A bucket that is being filled. */
@@ -117,7 +101,7 @@ public final class Aggregator {
         Tally(Key key, boolean keepsDocuments) {
             this.key = key;
             this.docs = keepsDocuments ? new DocIdSetBuilder(maxDoc) : null;
-            hold(BUCKET_BYTES
+            budget.hold(BUCKET_BYTES
                     + (key.term() == null ? 0 : 2L * key.term().length())
                     + (keepsDocuments ? DOCUMENT_SET_BYTES : 0));
         }
@@ -130,7 +114,10 @@ public final class Aggregator {
             documents++;
             if (docs != null) {
                 // The set is a list of ints until it holds one document in 128, and then a bit for every document.
-                hold(documents < maxDoc / 128 ? 2 * Integer.BYTES : documents == maxDoc / 128 ? maxDoc / Byte.SIZE : 0);
+                budget.hold(
+                        documents < maxDoc / 128
+                                ? 2 * Integer.BYTES
+                                : documents == maxDoc / 128 ? maxDoc / Byte.SIZE : 0);
                 docs.grow(1).add(doc);
             }
         }
@@ -154,11 +141,11 @@ public final class Aggregator {
         List<Partial> all(List<Aggregation> aggregations, DocIdSet docs) throws IOException {
             List<Partial> results = new ArrayList<>();
             for (Aggregation aggregation : aggregations) {
-                long heldBefore = heldBytes - filterBytes();
-                spend((long) STEPS_TO_OPEN_A_SEGMENT
+                long heldBefore = budget.heldBytes() - filterBytes();
+                budget.spend((long) STEPS_TO_OPEN_A_SEGMENT
                         * searcher.getLeafContexts().size());
                 results.add(one(aggregation, docs));
-                heldBytes = heldBefore + filterBytes();
+                budget.hold(heldBefore + filterBytes() - budget.heldBytes());
             }
             return results;
         }
@@ -173,11 +160,15 @@ public final class Aggregator {
                     return summarize(metric, docs);
                 }
                 case Aggregation.Terms terms -> {
-                    forEachValue(
-                            terms.column(),
-                            terms.missing(),
-                            docs,
-                            (values, doc) -> tally.apply(values.nextKey()).add(doc));
+                    if (aggregation.children().isEmpty() && terms.column().hasTerms()) {
+                        count(terms, docs, tally);
+                    } else {
+                        forEachValue(
+                                terms.column(),
+                                terms.missing(),
+                                docs,
+                                (values, doc) -> tally.apply(values.nextKey()).add(doc));
+                    }
                     if (terms.minDocuments() == 0) {
                         DocIdSet everything =
                                 matches(translator.translate(new dev.shardlog.search.query.Query.All(), false));
@@ -194,7 +185,7 @@ public final class Aggregator {
                             .toList();
                     forEachValue(ranges.column(), ranges.missing(), docs, (values, doc) -> {
                         double value = values.nextValue();
-                        spend(ranges.spans().size() / 8);
+                        budget.spend(ranges.spans().size() / 8);
                         for (int i = 0; i < ranges.spans().size(); i++) {
                             if (ranges.spans().get(i).from() <= value
                                     && value < ranges.spans().get(i).to()) {
@@ -213,11 +204,13 @@ public final class Aggregator {
                 case Aggregation.Filter filter -> {
                     Bits passes = filter(filter.slot());
                     Tally only = tally.apply(Key.of(0));
-                    forEach(docs.iterator(), doc -> {
+                    DocIdSetIterator each = docs.iterator();
+                    budget.spend(each.cost());
+                    for (int doc = each.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = each.nextDoc()) {
                         if (passes.get(doc)) {
                             only.add(doc);
                         }
-                    });
+                    }
                 }
             }
             return Partial.of(descend(tallies.values(), aggregation.children()));
@@ -258,27 +251,63 @@ public final class Aggregator {
             return done;
         }
 
+        /** The usual facet. Each segment counts by its own numbers for the terms, and only the sums meet. */
+        private void count(Aggregation.Terms terms, DocIdSet docs, Function<Key, Tally> tally) throws IOException {
+            forEachSegment(terms.column(), terms.missing(), docs, true, (values, each, segment) -> {
+                if (!values.remembersEveryTerm()) {
+                    synchronized (this) {
+                        read(
+                                values,
+                                each,
+                                segment,
+                                (same, doc) -> tally.apply(values.nextKey()).add(doc));
+                    }
+                    return;
+                }
+                // The first is for the documents that have no term.
+                int[] counts = new int[1 + values.termCount()];
+                read(values, each, segment, (same, doc) -> counts[1 + values.nextTerm()]++);
+                synchronized (this) {
+                    for (int place = 0; place < counts.length; place++) {
+                        if (counts[place] > 0) {
+                            tally.apply(values.keyOf(place - 1)).documents += counts[place];
+                        }
+                    }
+                }
+            });
+        }
+
         private Partial summarize(Aggregation.Metric metric, DocIdSet docs) throws IOException {
-            DoubleSummaryStatistics sum = new DoubleSummaryStatistics();
             boolean onlyCounts = metric.figure() == Aggregation.Figure.COUNT;
-            forEachValue(
-                    metric.column(),
-                    metric.missing(),
-                    docs,
-                    (values, doc) -> sum.accept(onlyCounts ? 0 : values.nextValue()));
+            // They are added in one order, so that rounding does not depend on the threads.
+            Map<Integer, DoubleSummaryStatistics> bySegment = new ConcurrentSkipListMap<>();
+            forEachSegment(metric.column(), metric.missing(), docs, true, (values, each, segment) -> {
+                DoubleSummaryStatistics part = new DoubleSummaryStatistics();
+                read(values, each, segment, (same, doc) -> part.accept(onlyCounts ? 0 : values.nextValue()));
+                bySegment.put(segment.ord, part);
+            });
+            DoubleSummaryStatistics sum = new DoubleSummaryStatistics();
+            bySegment.values().forEach(sum::combine);
             return new Partial(
                     List.of(), 0, 0, new Aggregation.Summary(sum.getCount(), sum.getMin(), sum.getMax(), sum.getSum()));
         }
 
-        private void forEachValue(Column column, @Nullable Key missing, DocIdSet docs, Columns.Reader reader)
+        private void forEachValue(Column column, @Nullable Key missing, DocIdSet docs, ValueReader reader)
                 throws IOException {
-            DocIdSetIterator each = docs.iterator();
-            Columns values = new Columns(searcher.getLeafContexts(), scope.index(), column, missing, each.cost());
-            forEach(each, doc -> {
-                int count = values.moveTo(doc);
-                spend(count);
-                for (int i = 0; i < count; i++) {
-                    reader.readOne(values, doc);
+            forEachSegment(
+                    column, missing, docs, false, (values, each, segment) -> read(values, each, segment, reader));
+        }
+
+        /** @param shared whether several threads may run the reader at once */
+        private void forEachSegment(
+                Column column, @Nullable Key missing, DocIdSet docs, boolean shared, SegmentReader reader)
+                throws IOException {
+            long count = docs.iterator().cost();
+            searcher.crew().run(searcher.getLeafContexts(), shared ? count : 0, docs::iterator, (segment, each) -> {
+                int first = each.docID() < segment.docBase ? each.advance(segment.docBase) : each.docID();
+                if (first - segment.docBase < segment.reader().maxDoc()) {
+                    Columns values = new Columns(segment.reader(), scope.index(), column, missing, count, termKeys);
+                    reader.read(values, each, segment);
                 }
             });
         }
@@ -289,7 +318,7 @@ public final class Aggregator {
             if (known != null) {
                 return known;
             }
-            hold(maxDoc / Byte.SIZE);
+            budget.hold(maxDoc / Byte.SIZE);
             FixedBitSet passes = new FixedBitSet(maxDoc);
             passes.or(matches(translator.translate(scope.filters().get(slot), false))
                     .iterator());

@@ -1,51 +1,45 @@
 package dev.shardlog.indexer.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.shardlog.indexer.store.Schema;
 import dev.shardlog.search.query.Column;
 import dev.shardlog.search.query.Key;
 import dev.shardlog.search.values.FieldType;
 import java.io.IOException;
-import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one column for documents in rising order, across segments. */
+/** Reads one column of one segment, for documents in rising order. */
 final class Columns {
-    /** This many of a segment's terms are remembered by number, at most. */
-    private static final int MAX_REMEMBERED_TERMS = 1 << 16;
+    /** Stands for the value of a document that has no term. */
+    private static final int NO_TERM = -1;
 
-    /** Takes the next of a document's values. */
-    interface Reader {
-        void readOne(Columns values, int doc) throws IOException;
-    }
-
-    private final List<LeafReaderContext> leaves;
-    private final String field;
     private final Column column;
     private final @Nullable Key missing;
-    private final long toRemember;
-    private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
-    private SortedSetDocValues terms = DocValues.emptySortedSet();
-    private @Nullable Key[] remembered = new Key[0];
-    private int base;
-    private int end;
+    private final SortedNumericDocValues numbers;
+    private final SortedSetDocValues terms;
+    private final TermKeys.@Nullable Table keys;
     private boolean absent;
 
-    Columns(List<LeafReaderContext> leaves, String index, Column column, @Nullable Key missing, long documents) {
-        // A small bucket must not pay for a large table.
-        this.toRemember = Math.min(MAX_REMEMBERED_TERMS, 8 * documents);
-        this.leaves = leaves;
-        this.field = Schema.scoped(index, column.path());
+    /** @param documents about how many will be read, at most */
+    Columns(LeafReader segment, String index, Column column, @Nullable Key missing, long documents, TermKeys known)
+            throws IOException {
+        String field = Schema.scoped(index, column.path());
+        boolean isTerms = column.hasTerms() || column.type() == FieldType.BOOLEAN;
         this.column = column;
         this.missing = missing;
+        // The index may have gained the field, with another type, since the search was planned.
+        this.terms =
+                requireNonNullElseGet(isTerms ? segment.getSortedSetDocValues(field) : null, DocValues::emptySortedSet);
+        this.numbers = requireNonNullElseGet(
+                isTerms ? null : segment.getSortedNumericDocValues(field), DocValues::emptySortedNumeric);
+        this.keys = isTerms ? known.of(segment, field, column, terms.getValueCount(), documents) : null;
     }
 
     /** Booleans are stored as terms, but count as 0 and 1. */
@@ -54,55 +48,41 @@ final class Columns {
         return column.type() == FieldType.BOOLEAN ? Key.of(text.equals("true") ? 1 : 0) : Key.of(text);
     }
 
+    /** Whether its terms are few enough for {@link #termCount} and {@link #nextTerm}. */
+    boolean remembersEveryTerm() {
+        return keys != null && terms.getValueCount() <= keys.size();
+    }
+
+    int termCount() {
+        return Math.toIntExact(terms.getValueCount());
+    }
+
     /** Moves to a document, and tells how many values it has. They come in rising order, and numbers may repeat. */
     int moveTo(int doc) throws IOException {
-        if (doc >= end) {
-            open(leaves.get(ReaderUtil.subIndex(doc, leaves)));
-        }
-        absent = !(isTerms() ? terms.advanceExact(doc - base) : numbers.advanceExact(doc - base));
+        absent = !(keys != null ? terms.advanceExact(doc) : numbers.advanceExact(doc));
         if (absent) {
             return missing == null ? 0 : 1;
         }
-        return isTerms() ? terms.docValueCount() : numbers.docValueCount();
+        return keys != null ? terms.docValueCount() : numbers.docValueCount();
+    }
+
+    /** The next value's number among the segment's terms, or -1 for the value that stands in for a missing one. */
+    int nextTerm() throws IOException {
+        return absent ? NO_TERM : (int) terms.nextOrd();
+    }
+
+    Key keyOf(long term) throws IOException {
+        return term == NO_TERM ? requireNonNull(missing) : requireNonNull(keys).keyOf(terms, term);
     }
 
     Key nextKey() throws IOException {
         if (absent) {
-            return requireNonNull(missing);
+            return keyOf(NO_TERM);
         }
-        if (!isTerms()) {
-            return Key.of(numbers.nextValue());
-        }
-        long ord = terms.nextOrd();
-        Key key = ord < remembered.length ? remembered[(int) ord] : null;
-        if (key == null) {
-            key = keyOf(column, terms.lookupOrd(ord));
-            if (ord < remembered.length) {
-                remembered[(int) ord] = key;
-            }
-        }
-        return key;
+        return keys == null ? Key.of(numbers.nextValue()) : keyOf(terms.nextOrd());
     }
 
     double nextValue() throws IOException {
-        return column.valueOf(absent || isTerms() ? nextKey().number() : numbers.nextValue());
-    }
-
-    private void open(LeafReaderContext leaf) throws IOException {
-        base = leaf.docBase;
-        end = base + leaf.reader().maxDoc();
-        // The index may have gained the field, with another type, since the search was planned.
-        if (isTerms()) {
-            terms = Objects.requireNonNullElseGet(
-                    leaf.reader().getSortedSetDocValues(field), DocValues::emptySortedSet);
-            remembered = new Key[(int) Math.min(terms.getValueCount(), toRemember)];
-        } else {
-            numbers = Objects.requireNonNullElseGet(
-                    leaf.reader().getSortedNumericDocValues(field), DocValues::emptySortedNumeric);
-        }
-    }
-
-    private boolean isTerms() {
-        return column.hasTerms() || column.type() == FieldType.BOOLEAN;
+        return column.valueOf(absent || keys != null ? nextKey().number() : numbers.nextValue());
     }
 }

@@ -25,27 +25,28 @@ import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopFieldCollector;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
+import org.apache.lucene.search.TotalHitCountCollectorManager;
 import org.apache.lucene.search.TotalHits;
 
 /** Finds the first hits of one search, and reads their documents. */
-public final class HitFinder {
+final class HitFinder {
     private static final long MAX_ANSWER_BYTES = 64 << 20;
 
     /** What a hit weighs besides its source. */
     private static final int HIT_BYTES = 128;
 
-    public record Found(long total, boolean exact, float bestScore, List<Messages.Hit> best) {}
+    record Found(long total, boolean exact, float bestScore, List<Messages.Hit> best) {}
 
     private final IndexSearcher searcher;
     private final Search search;
     private long bytes;
 
-    public HitFinder(IndexSearcher searcher, Search search) {
+    HitFinder(IndexSearcher searcher, Search search) {
         this.searcher = searcher;
         this.search = search;
     }
 
-    public Found find(Search.Scope scope, Translator translator, Query unfiltered) throws IOException {
+    Found find(Search.Scope scope, Translator translator, Query unfiltered) throws IOException {
         Query query = scope.postFilter() == null
                 ? unfiltered
                 : new BooleanQuery.Builder()
@@ -53,7 +54,9 @@ public final class HitFinder {
                         .add(translator.translate(scope.postFilter(), false), BooleanClause.Occur.FILTER)
                         .build();
         if (search.top() == 0) {
-            return new Found(search.countUpTo() == 0 ? 0 : searcher.count(query), search.countUpTo() > 0, 0, List.of());
+            boolean counts = search.countUpTo() > 0;
+            int total = counts ? searcher.search(query, new TotalHitCountCollectorManager(searcher.getSlices())) : 0;
+            return new Found(total, counts, 0, List.of());
         }
         TopDocs top;
         if (search.sort().isEmpty()) {

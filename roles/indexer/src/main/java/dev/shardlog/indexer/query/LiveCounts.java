@@ -23,7 +23,7 @@ import org.apache.lucene.util.SmallFloat;
  * Counts terms and fields without the replaced and deleted documents that Lucene's own figures include. Those can be
  * nearly half of a segment, are mostly copies of the hottest documents, and differ between replicas. Any lane may call.
  */
-public final class LiveCounts {
+final class LiveCounts {
     /** Up to this many documents of a segment are checked one by one. Past it, a count is an estimate. */
     static final int EXACT_UP_TO = 2048;
 

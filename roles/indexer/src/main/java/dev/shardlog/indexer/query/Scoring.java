@@ -4,22 +4,73 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.search.query.Fuzziness;
 import dev.shardlog.search.query.Statistics;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.CollectorManager;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
 
 /** Searches some partitions with the statistics of the whole index, so that their scores compare with any others'. */
-public final class Scoring extends IndexSearcher implements Vocabulary {
+final class Scoring extends IndexSearcher implements Vocabulary {
     private final Statistics statistics;
+    private final Crew crew;
 
-    public Scoring(IndexReader partitions, Statistics statistics) {
+    Scoring(IndexReader partitions, Statistics statistics, Crew crew) {
         super(partitions);
         this.statistics = statistics;
+        this.crew = crew;
         // Segments live for seconds, so a cache of filters would be filled and never used.
         setQueryCache(null);
+    }
+
+    Crew crew() {
+        return crew;
+    }
+
+    /** Unlike Lucene's own, it chooses the number of threads by the query, and they divide the segments as they go. */
+    @Override
+    public <C extends Collector, T> T search(Query query, CollectorManager<C, T> manager) throws IOException {
+        Deque<C> first = new ArrayDeque<>(List.of(manager.newCollector()));
+        ScoreMode mode = first.getFirst().scoreMode();
+        Weight plain = createWeight(rewrite(mode.needsScores() ? query : new ConstantScoreQuery(query)), mode, 1);
+        Weight weight = mode == ScoreMode.TOP_DOCS ? new Skipping(plain) : plain;
+        return manager.reduce(crew.run(
+                leafContexts,
+                likelyMatches(weight),
+                () -> {
+                    C collector = first.isEmpty() ? manager.newCollector() : first.remove();
+                    collector.setWeight(weight);
+                    return collector;
+                },
+                (segment, collector) -> searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector)));
+    }
+
+    /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
+    private long likelyMatches(Weight weight) throws IOException {
+        int all = getIndexReader().maxDoc();
+        if (all < 2 * crew.documentsPerThread()) {
+            return 0;
+        }
+        LeafReaderContext largest = Collections.max(
+                leafContexts,
+                Comparator.comparingInt(segment -> segment.reader().maxDoc()));
+        ScorerSupplier sample = weight.scorerSupplier(largest);
+        return sample == null ? 0 : sample.cost() * all / largest.reader().maxDoc();
     }
 
     @Override

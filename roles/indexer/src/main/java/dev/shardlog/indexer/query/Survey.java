@@ -19,7 +19,7 @@ import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.util.BytesRef;
 
 /** The first round of a search. It translates the queries only to learn which terms matter, and counts those. */
-public final class Survey implements Vocabulary {
+final class Survey implements Vocabulary {
     private final IndexReader reader;
     private final LiveCounts counts;
     private final Statistics found = Statistics.empty();
@@ -29,7 +29,7 @@ public final class Survey implements Vocabulary {
         this.counts = counts;
     }
 
-    public static Statistics of(IndexReader reader, LiveCounts counts, Search search) throws IOException {
+    static Statistics of(IndexReader reader, LiveCounts counts, Search search) throws IOException {
         Survey survey = new Survey(reader, counts);
         for (Search.Scope scope : search.needsStatistics() ? search.scopes() : List.<Search.Scope>of()) {
             Translator translator = new Translator(scope.index(), survey);

@@ -29,7 +29,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
@@ -39,6 +38,7 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
@@ -99,7 +99,10 @@ public final class Translator {
                 switch (access) {
                     case INDEX -> LongPoint.newRangeQuery(scoped(path), from, to);
                     case COLUMN -> SortedNumericDocValuesField.newSlowRangeQuery(scoped(path), from, to);
-                    case BOTH -> LongField.newRangeQuery(scoped(path), from, to);
+                    case BOTH ->
+                        new IndexOrDocValuesQuery(
+                                translate(new NumberRange(path, Access.INDEX, from, to), false),
+                                translate(new NumberRange(path, Access.COLUMN, from, to), false));
                 };
             case Exists(String path) -> new FieldExistsQuery(scoped(path));
             case Bool bool -> bool(bool, scored);

@@ -28,7 +28,8 @@ final class CannedReplica {
     private CannedReplica() {}
 
     static void serveOn(Network network) {
-        network.serve(Messages.GetDocument.class, get -> completedFuture(new Messages.Found(true, DOCUMENT)));
+        network.serve(
+                Messages.GetDocument.class, get -> completedFuture(new Messages.Found(true, DOCUMENT, get.tail())));
         network.serve(Messages.SurveyPartitions.class, survey -> completedFuture(STATISTICS));
         network.serve(Messages.SearchPartitions.class, asked -> completedFuture(find(asked.search())));
         network.serve(Messages.GetOutcomes.class, asked -> {

@@ -1,0 +1,48 @@
+package dev.shardlog.indexer.query;
+
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.query.Search;
+import dev.shardlog.search.query.Statistics;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the rounds of searches, and keeps what is worth remembering about segments. Any thread may call. */
+public final class Finder {
+    private final Crew crew;
+    private final LiveCounts counts = new LiveCounts();
+    private final TermKeys termKeys = new TermKeys();
+
+    public Finder(Crew crew) {
+        this.crew = crew;
+    }
+
+    public Statistics survey(IndexReader partitions, Search search) throws IOException {
+        return Survey.of(partitions, counts, search);
+    }
+
+    /** @param statistics null if these partitions are all there are, or the search needs none */
+    public Messages.Parts search(IndexReader partitions, Search search, @Nullable Statistics statistics)
+            throws IOException {
+        Scoring scoring = new Scoring(partitions, statistics == null ? survey(partitions, search) : statistics, crew);
+        HitFinder hits = new HitFinder(scoring, search);
+        Aggregator aggregator = new Aggregator(scoring, search, termKeys);
+        List<Messages.Part> parts = new ArrayList<>();
+        for (Search.Scope scope : search.scopes()) {
+            Translator translator = new Translator(scope.index(), scoring);
+            Query query = translator.translate(scope.query(), search.scored());
+            HitFinder.Found found = hits.find(scope, translator, query);
+            parts.add(new Messages.Part(
+                    parts.size(),
+                    found.total(),
+                    found.exact(),
+                    found.bestScore(),
+                    found.best(),
+                    aggregator.run(scope, translator, query)));
+        }
+        return new Messages.Parts(parts);
+    }
+}

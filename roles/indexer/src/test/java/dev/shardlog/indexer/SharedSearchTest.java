@@ -1,0 +1,116 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.indexer.query.Crew;
+import dev.shardlog.indexer.query.Finder;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.search.Messages;
+import dev.shardlog.search.query.Search;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.store.Directory;
+import org.junit.jupiter.api.Test;
+
+/** However many threads share a search, and whichever segments each one gets, the answer is the same. */
+class SharedSearchTest {
+    private static final List<String> QUERIES = List.of(
+            "{'match_all':{}}",
+            "{'match':{'title':'w0 w1'}}",
+            "{'match':{'title':{'query':'w2 w30','fuzziness':1}}}",
+            "{'match_phrase':{'title':'w0 w1'}}",
+            "{'bool':{'must':{'match':{'title':'w1'}},'filter':{'range':{'price':{'lt':30}}}}}");
+    private static final List<String> OPTIONS = List.of(
+            "'size':30",
+            "'size':0",
+            "'track_total_hits':50",
+            "'track_total_hits':50,'sort':['price']",
+            "'track_total_hits':50,'sort':[{'price':'desc'},'brand'],'search_after':[20,'b3']",
+            "'track_total_hits':true,'sort':['brand'],'track_scores':true",
+            "'aggs':{'b':{'terms':{'field':'brand','missing':'b1'}},'p':{'stats':{'field':'price'}}}",
+            "'aggs':{'b':{'terms':{'field':'brand'},'aggs':{'p':{'avg':{'field':'price'}}}}}");
+
+    private final Rig rig = new Rig(1, 4, 2).startAll();
+    private final RandomGenerator random = rig.world.random();
+    private final List<Search> asked = new ArrayList<>();
+
+    @Test
+    void threadsFindWhatOneFinds() throws IOException {
+        fillSegments();
+        rig.world.wires().drop(message -> {
+            if (message.request() instanceof Messages.SearchPartitions request) {
+                asked.add(request.search());
+            }
+            return false;
+        });
+        try (ExecutorService threads = Executors.newFixedThreadPool(3);
+                IndexReader partitions = openPartitions()) {
+            assertThat(partitions.leaves()).hasSizeGreaterThan(10);
+            assertThat(partitions.hasDeletions()).isTrue();
+            Finder alone = new Finder(new Crew(task -> {}, 1, 1));
+            Finder shared = new Finder(new Crew(threads, 4, 1));
+            for (String query : QUERIES) {
+                for (String options : OPTIONS) {
+                    rig.search("shop", ("{'query':" + query + "," + options + "}").replace('\'', '"'));
+                    Search search = asked.getLast();
+                    List<?> expected = shown(search, alone.search(partitions, search, null));
+                    for (int attempt = 0; attempt < 10; attempt++) {
+                        assertThat(shown(search, shared.search(partitions, search, null)))
+                                .as("%s, %s", query, options)
+                                .isEqualTo(expected);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Past its limit, a total is only a lower bound. */
+    private static List<?> shown(Search search, Messages.Parts found) {
+        Messages.Part part = found.parts().getFirst();
+        assertThat(part.total()).isPositive();
+        return List.of(
+                Math.min(part.total(), search.countUpTo() + 1L),
+                part.bestScore(),
+                part.best().stream()
+                        .map(hit -> List.of(hit.document().id(), hit.score(), hit.sort()))
+                        .toList(),
+                part.aggregations());
+    }
+
+    private void fillSegments() {
+        rig.create("shop", "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"double\"}}");
+        for (int refresh = 0; refresh < 5; refresh++) {
+            for (int write = 0; write < 1500; write++) {
+                String brand = random.nextInt(9) == 0 ? "null" : "\"b" + random.nextInt(20) + "\"";
+                rig.append(Write.upsert(
+                        "shop",
+                        "p" + random.nextInt(20_000),
+                        "{\"title\":\"%s %s %s\",\"brand\":%s,\"price\":%s}"
+                                .formatted(word(), word(), word(), brand, random.nextInt(400) / 10.0)));
+            }
+            rig.refresh("shop");
+        }
+        rig.awaitCleanup();
+        rig.world.runFor(Duration.ofSeconds(5));
+    }
+
+    private String word() {
+        return "w" + random.nextInt(1 + random.nextInt(1 + random.nextInt(40)));
+    }
+
+    private IndexReader openPartitions() throws IOException {
+        List<IndexReader> readers = new ArrayList<>();
+        for (Directory folder : rig.disks.get("indexer-1").folders.values()) {
+            readers.add(DirectoryReader.open(folder));
+        }
+        return new MultiReader(readers.toArray(IndexReader[]::new));
+    }
+}
