@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.broker.store.BlockStore;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
@@ -18,10 +19,12 @@ import java.util.concurrent.CompletableFuture;
 /** One read of a segment. It asks the likeliest broker, and the next as well if that one fails or is slow. */
 final class CopyReader {
     private static final Duration ASK_NEXT_AFTER = Duration.ofMillis(300);
+    private static final Duration ASK_NEXT_AFTER_BULK = Duration.ofMillis(1500);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final Peers peers;
     private final ReadBlocks request;
+    private final boolean bulk;
     private final Deque<Holder> unasked;
     private final List<String> excuses = new ArrayList<>();
     private final CompletableFuture<List<Block>> result = new CompletableFuture<>();
@@ -30,8 +33,11 @@ final class CopyReader {
     private CopyReader(Peers peers, List<Holder> holders, ReadBlocks request) {
         this.peers = peers;
         this.request = request;
-        this.unasked = new ArrayDeque<>(
-                holders.stream().sorted(Comparator.comparingInt(this::doubt)).toList());
+        this.bulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES && !Boolean.getBoolean("spread");
+        Comparator<Holder> order = Comparator.comparingInt(this::doubt);
+        this.unasked = new ArrayDeque<>(holders.stream()
+                .sorted(bulk ? order.thenComparing(sameForAllShards(holders)) : order)
+                .toList());
     }
 
     static CompletableFuture<List<Block>> read(Peers peers, List<Holder> holders, ReadBlocks request) {
@@ -42,6 +48,15 @@ final class CopyReader {
 
     static Failure gone(SegmentId segment) {
         return new Failure(Failure.Kind.GONE, "segment " + segment + " was trimmed");
+    }
+
+    /**
+     * Shards on the same brokers lie in the same files. Reading them all from one brings each file off one disk and not
+     * three, and leaves a quorum undisturbed for appends.
+     */
+    private static Comparator<Holder> sameForAllShards(List<Holder> holders) {
+        return Comparator.comparingLong(holder -> Placements.rank(
+                holders.stream().mapToInt(each -> each.name().hashCode()).sum(), holder.name()));
     }
 
     private int doubt(Holder holder) {
@@ -64,7 +79,7 @@ final class CopyReader {
             return;
         }
         asking++;
-        Loop.Timer slow = peers.loop().schedule(ASK_NEXT_AFTER, this::askNext);
+        Loop.Timer slow = peers.loop().schedule(bulk ? ASK_NEXT_AFTER_BULK : ASK_NEXT_AFTER, this::askNext);
         peers.loop()
                 .when(
                         peers.call(holder.name(), request, TIMEOUT).thenApply(answer -> Block.split(answer.blocks())),

@@ -89,7 +89,11 @@ final class Placements {
     }
 
     private static Comparator<Server> byHash(int shard) {
-        return Comparator.comparingLong(
-                server -> new SplittableRandom(((long) server.name().hashCode() << 32) + shard).nextLong());
+        return Comparator.comparingLong(server -> rank(shard, server.name()));
+    }
+
+    /** Orders brokers in another way for each key. */
+    static long rank(int key, String broker) {
+        return new SplittableRandom(((long) broker.hashCode() << 32) + key).nextLong();
     }
 }

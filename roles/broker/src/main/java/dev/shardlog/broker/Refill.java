@@ -24,9 +24,9 @@ import java.util.stream.Collectors;
 /** Copies the blocks that a broker lacks from its peers, many segments at a time and at a limited rate. */
 final class Refill {
     /** Segments are read side by side because their blocks are neighbours in the peers' journals. */
-    private static final int SEGMENTS_AT_ONCE = 32;
+    private static final int SEGMENTS_AT_ONCE = 16;
 
-    private static final int READ_BYTES = 256 << 10;
+    private static final int READ_BYTES = 2 * BlockStore.SMALL_READ_BYTES;
 
     private final Peers peers;
     private final Loop loop;

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
 
 /** A broker's disk: any set of blocks of any segments, written in any order, and freed when their segments die. */
 public final class BlockStore {
+    /** A takeover makes several reads this small in a row while writes wait. Larger ones are a reader catching up. */
+    public static final int SMALL_READ_BYTES = 256 << 10;
+
     private static final Duration TEND_EVERY = Duration.ofMillis(250);
 
     private final StoreTuning tuning;

@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
@@ -22,15 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
     private static final int LANES = 5;
 
-    /** A takeover makes several reads this small in a row while writes wait. They go first, and one lane is kept for them. */
-    private static final int SMALL_READ_BYTES = 256 << 10;
-
     private static final int MAX_WAITING = 4096;
     private static final int MAX_READ_BYTES = 4 << 20;
     private static final int BATCH_BYTES = 8 << 20;
     private static final int MAX_EXTENTS = 32;
 
-    private record Read(SegmentId segment, long offset, long limit, int maxBytes, CompletableFuture<byte[]> answer) {}
+    private record Read(SegmentId segment, long offset, long limit, int maxBytes, CompletableFuture<byte[]> answer) {
+        /** Such reads go first, one lane is kept for them, and they wait for no prefetch. */
+        boolean isSmall() {
+            return maxBytes <= BlockStore.SMALL_READ_BYTES;
+        }
+    }
 
     private record Lane(Worker worker, Gather gather) {}
 
@@ -42,10 +46,12 @@ final class Reads {
     private final Deque<Read> waiting = new ArrayDeque<>();
     private final Deque<Read> waitingSmall = new ArrayDeque<>();
     private final Trigger dispatch;
+    private final Prefetcher prefetcher;
 
     Reads(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
         this.loop = loop;
         this.catalog = catalog;
+        this.prefetcher = new Prefetcher(loop, disk, tuning);
         this.dispatch = new Trigger(loop, Duration.ZERO, this::dispatch);
         for (int lane = 0; lane < LANES; lane++) {
             idle.add(new Lane(loop.worker("read-" + lane), new Gather(disk, tuning.ioBytes())));
@@ -58,7 +64,7 @@ final class Reads {
         }
         Read read =
                 new Read(segment, offset, limit, Math.clamp(maxBytes, 1, MAX_READ_BYTES), new CompletableFuture<>());
-        (maxBytes <= SMALL_READ_BYTES ? waitingSmall : waiting).add(read);
+        (read.isSmall() ? waitingSmall : waiting).add(read);
         dispatch.request();
         return read.answer();
     }
@@ -111,17 +117,22 @@ final class Reads {
     }
 
     private void start(Lane lane, List<Read> reads, List<Gather.Job> jobs) {
-        List<DataFile> pinned = jobs.stream()
-                .flatMap(job -> job.wants().stream())
-                .map(want -> catalog.file(want.extent().file))
-                .toList();
+        List<Gather.Want> wants =
+                jobs.stream().flatMap(job -> job.wants().stream()).toList();
+        List<DataFile> pinned = wants.stream().map(this::fileOf).toList();
         pinned.forEach(file -> file.pins++);
-        CompletableFuture<List<Answer>> gathered = lane.worker().run(() -> {
-            List<Gather.Result> results = lane.gather().run(jobs);
-            return IntStream.range(0, reads.size())
-                    .mapToObj(index -> answer(reads.get(index), results.get(index)))
-                    .toList();
-        });
+        CompletableFuture<?> prepared = reads.getFirst().isSmall() || Boolean.getBoolean("nopre")
+                ? Done.now()
+                : Futures.all(wants.stream()
+                        .map(want -> prefetcher.prepare(fileOf(want), want))
+                        .toList());
+        CompletableFuture<List<Answer>> gathered =
+                prepared.thenCompose(ready -> lane.worker().run(() -> {
+                    List<Gather.Result> results = lane.gather().run(jobs);
+                    return IntStream.range(0, reads.size())
+                            .mapToObj(index -> answer(reads.get(index), results.get(index)))
+                            .toList();
+                }));
         loop.when(
                 gathered,
                 answers -> {
@@ -134,6 +145,10 @@ final class Reads {
                     dispatch.request();
                 },
                 loop::fail);
+    }
+
+    private DataFile fileOf(Gather.Want want) {
+        return catalog.file(want.extent().file);
     }
 
     /** Keeps the blocks up to the first hole, so that damage is never skipped. */

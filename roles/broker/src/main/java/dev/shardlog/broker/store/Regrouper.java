@@ -6,7 +6,6 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +47,7 @@ final class Regrouper {
     private final StoreTuning tuning;
     private final Worker worker;
     private final Gather gather;
+    private final PageReader in;
     private final PageWriter out;
     private boolean busy;
 
@@ -59,6 +59,7 @@ final class Regrouper {
         this.tuning = tuning;
         this.worker = loop.worker("regroup");
         this.gather = new Gather(disk, tuning.ioBytes());
+        this.in = new PageReader(tuning.ioBytes());
         this.out = new PageWriter(tuning.ioBytes());
     }
 
@@ -173,12 +174,7 @@ final class Regrouper {
         boolean step() throws IOException {
             Slice slice = left.poll();
             if (slice != null) {
-                ByteBuffer buffer = ByteBuffer.allocate(tuning.ioBytes());
-                try (Disk.File file = disk.open(DataFile.nameOf(slice.file()))) {
-                    for (int at = slice.from(); at < slice.to(); at += buffer.capacity()) {
-                        file.read(at, buffer.clear());
-                    }
-                }
+                in.skim(disk, slice.file(), slice.from(), slice.to());
             }
             return !left.isEmpty();
         }
