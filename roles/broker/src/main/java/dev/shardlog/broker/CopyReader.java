@@ -33,7 +33,7 @@ final class CopyReader {
     private CopyReader(Peers peers, List<Holder> holders, ReadBlocks request) {
         this.peers = peers;
         this.request = request;
-        this.bulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES && !Boolean.getBoolean("spread");
+        this.bulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES;
         Comparator<Holder> order = Comparator.comparingInt(this::doubt);
         this.unasked = new ArrayDeque<>(holders.stream()
                 .sorted(bulk ? order.thenComparing(sameForAllShards(holders)) : order)

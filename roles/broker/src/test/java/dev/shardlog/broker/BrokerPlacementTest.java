@@ -17,6 +17,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -111,6 +113,27 @@ class BrokerPlacementTest {
                 .forEach(shard -> scene.open(new SegmentId(shard, 1, 0)).appendBlocks(3));
         scene.runMillis(10);
         assertThat(appends.hits()).isEqualTo(3);
+    }
+
+    @Test
+    void readersThatCatchUpShareOneBrokerUntilItFails() {
+        Scene scene = new Scene();
+        List<TestAppender> written = IntStream.range(0, 20)
+                .mapToObj(shard -> scene.written(new SegmentId(shard, 1, 0), 3, 40))
+                .toList();
+        Set<String> asked = new TreeSet<>();
+        scene.wires.setExtraDelay(message -> {
+            if (message.request() instanceof ReadBlocks && !message.answer()) {
+                asked.add(message.to());
+            }
+            return Duration.ZERO;
+        });
+        written.forEach(appender -> scene.assertReadable(appender, 3));
+        assertThat(asked).hasSize(1);
+
+        scene.brokers.node(asked.iterator().next()).pause();
+        written.forEach(appender -> scene.assertReadable(appender, 3));
+        assertThat(asked).hasSize(2);
     }
 
     @Test

@@ -70,6 +70,7 @@ public final class SimDisk implements Disk {
     private long maxDelayNs = 1_000_000;
     private int changesUntilPowerLoss = -1;
     private boolean syncFails;
+    private long bytesRead;
 
     public SimDisk(RandomGenerator random) {
         this.random = random;
@@ -118,6 +119,10 @@ public final class SimDisk implements Disk {
 
     public void failNextSync() {
         syncFails = true;
+    }
+
+    public long bytesRead() {
+        return bytesRead;
     }
 
     public long usedBytes() {
@@ -187,7 +192,9 @@ public final class SimDisk implements Disk {
         @Override
         public void read(long offset, ByteBuffer into) {
             if (offset < contents.size) {
-                into.put(contents.seen, (int) offset, (int) Math.min(into.remaining(), contents.size - offset));
+                int length = (int) Math.min(into.remaining(), contents.size - offset);
+                into.put(contents.seen, (int) offset, length);
+                bytesRead += length;
             }
         }
 

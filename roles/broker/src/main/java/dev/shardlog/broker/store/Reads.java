@@ -121,7 +121,7 @@ final class Reads {
                 jobs.stream().flatMap(job -> job.wants().stream()).toList();
         List<DataFile> pinned = wants.stream().map(this::fileOf).toList();
         pinned.forEach(file -> file.pins++);
-        CompletableFuture<?> prepared = reads.getFirst().isSmall() || Boolean.getBoolean("nopre")
+        CompletableFuture<?> prepared = reads.getFirst().isSmall()
                 ? Done.now()
                 : Futures.all(wants.stream()
                         .map(want -> prefetcher.prepare(fileOf(want), want))
