@@ -126,7 +126,7 @@ final class Steering {
     private boolean isDueToRoll(ShardLog log) {
         long ageMillis = Math.clamp(
                 metadata.state().settings().retentionMillis() / 2,
-                tuning.minSegmentAge().toMillis(),
+                tuning.minSegmentAge(log.segmentBytes()).toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
         if (log.lag().compareTo(LONG_LAG) > 0) {

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param unreleasedBytes the most that may be waiting to become durable
  * @param cacheBytes how much of what was released is kept for readers
  * @param segmentBytes the size at which a segment rolls
- * @param minSegmentAge segments also roll at half the retention, so that cleanup can follow, but no sooner than this
+ * @param minSegmentAge segments also roll at half the retention, so that cleanup can follow, but no sooner than this,
+ *     or half of it if they are large
  */
 public record WriterTuning(
         LogTuning log,
@@ -19,6 +20,13 @@ public record WriterTuning(
         long cacheBytes,
         long segmentBytes,
         Duration minSegmentAge) {
+    private static final long LARGE_SEGMENT_BYTES = 4 << 20;
+
     public static final WriterTuning DEFAULT = new WriterTuning(
             LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, 512 << 20, Duration.ofSeconds(4));
+
+    /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
+    Duration minSegmentAge(long bytes) {
+        return bytes < LARGE_SEGMENT_BYTES ? minSegmentAge : minSegmentAge.dividedBy(2);
+    }
 }
