@@ -26,7 +26,12 @@ public record LogPage(List<LogRecord> records, long next, String segment, String
         Entry entry = Entry.of(0, records.stream().map(LogRecord::write).toList());
         ByteBuffer writes = ByteBuffer.allocate(entry.size());
         entry.copyTo(writes);
-        return Wire.encode(new Packed(next, segment, backend, timestamps, writes.array()));
+        return pack(next, segment, backend, timestamps, writes.array());
+    }
+
+    /** The same, for a server that has the writes as the bytes of an entry already. */
+    public static byte[] pack(long next, String segment, String backend, long[] timestamps, byte[] writes) {
+        return Wire.encode(new Packed(next, segment, backend, timestamps, writes));
     }
 
     public static LogPage unpack(byte[] bytes) {

@@ -83,7 +83,7 @@ public record Batch(long position, Block block) {
         return payload.slice(HEADER_BYTES, payload.getInt(CHECKPOINT_SIZE_AT));
     }
 
-    List<Entry> entries() {
+    public List<Entry> entries() {
         ByteBuffer payload = payload();
         int from = payload.arrayOffset() + HEADER_BYTES + payload.getInt(CHECKPOINT_SIZE_AT);
         return Entry.split(payload.array(), from, payload.arrayOffset() + payload.limit());

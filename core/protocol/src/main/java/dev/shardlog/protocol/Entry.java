@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,8 +62,45 @@ public final class Entry {
             out.putInt(write.doc().length).putChar((char) write.conditions().length);
             out.put(names[2 * i]).put(names[2 * i + 1]).put(write.doc()).put(write.conditions());
         }
-        out.putInt(0, size).put(VERSION_AT, VERSION).putInt(SHARD_AT, shard).putInt(COUNT_AT, writes.size());
+        return framed(out, shard, writes.size());
+    }
+
+    /** The bytes of an entry of shard 0 with {@code count} writes of these entries, after their first {@code skip}. */
+    public static byte[] excerpt(List<Entry> entries, int skip, int count) {
+        List<ByteBuffer> parts = new ArrayList<>(entries.size());
+        int size = HEADER_BYTES;
+        int passed = 0;
+        for (Entry entry : entries) {
+            int from = entry.startOfWrite(skip - passed);
+            int length = entry.startOfWrite(skip + count - passed) - from;
+            parts.add(ByteBuffer.wrap(entry.array, from, length));
+            size += length;
+            passed += entry.count();
+        }
+        Invariants.require(passed >= skip + count, "an excerpt lies within its entries");
+        ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
+        parts.forEach(out::put);
+        return framed(out, 0, count).array;
+    }
+
+    private static Entry framed(ByteBuffer out, int shard, int count) {
+        out.putInt(0, out.capacity())
+                .put(VERSION_AT, VERSION)
+                .putInt(SHARD_AT, shard)
+                .putInt(COUNT_AT, count);
         return new Entry(out.array(), 0).checksummed();
+    }
+
+    /** A number out of range gives the start or the end of the writes. */
+    private int startOfWrite(int number) {
+        if (number >= count()) {
+            return at + size();
+        }
+        int start = at + HEADER_BYTES;
+        for (int passed = 0; passed < number; passed++) {
+            start += (int) lengthOfWriteAt(start);
+        }
+        return start;
     }
 
     /**

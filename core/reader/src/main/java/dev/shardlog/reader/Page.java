@@ -1,11 +1,14 @@
 package dev.shardlog.reader;
 
+import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.Segment;
+import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LogRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,27 @@ public final class Page {
     /** The size of the page as it is stored. */
     public long bytes() {
         return batches.stream().mapToLong(batch -> batch.block().size()).sum();
+    }
+
+    /** Those of the first {@code count} writes. */
+    public long[] timestamps(int count) {
+        long[] timestamps = new long[count];
+        int filled = 0;
+        for (Batch batch : batches) {
+            require(filled == count || Math.max(batch.position(), from) == from + filled, "a page skips no position");
+            int end = Math.clamp(batch.next() - from, 0, count);
+            Arrays.fill(timestamps, filled, end, batch.timestamp());
+            filled = end;
+        }
+        return timestamps;
+    }
+
+    /** The first {@code count} writes, as the bytes of one entry. */
+    public byte[] writes(int count) {
+        List<Entry> entries = new ArrayList<>();
+        batches.forEach(batch -> entries.addAll(batch.entries()));
+        return Entry.excerpt(
+                entries, isEmpty() ? 0 : (int) (from - batches.getFirst().position()), count);
     }
 
     public List<LogRecord> records() {

@@ -14,6 +14,7 @@ import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Excerpt;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
@@ -229,7 +230,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
-    public CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait) {
+    public CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait) {
         return later(true, () -> {
             lastWait = wait;
             Segment segment = state.shard(shard).chain().covering(from);
@@ -240,8 +241,10 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                     .filter(record -> record.position() >= from
                             && record.position() < segment.endPosition().orElse(Long.MAX_VALUE))
                     .toList();
-            return () ->
-                    new LogPage(records, from + records.size(), segment.id().toString(), segment.backend());
+            return limit -> {
+                List<LogRecord> first = records.stream().limit(limit).toList();
+                return new LogPage(first, from + first.size(), segment.id().toString(), segment.backend());
+            };
         });
     }
 

@@ -1,7 +1,6 @@
 package dev.shardlog.gateway.calls;
 
 import dev.shardlog.client.AckListener;
-import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
@@ -12,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * What the endpoints need of the cluster besides its committed metadata and its indexers. It lives on the gateway's
@@ -29,8 +27,8 @@ public interface ClusterCalls {
     CompletableFuture<List<Ack>> appendChecked(
             ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener);
 
-    /** Records from exactly {@code from}, or none after {@code wait}. Any thread may decode them. */
-    CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait);
+    /** Records from exactly {@code from}, or none after {@code wait}. */
+    CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);
 
     /** Each is at or past every write acknowledged before the call. Shards with no confirmed writer are absent. */
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);

@@ -2,7 +2,6 @@ package dev.shardlog.gateway.calls;
 
 import dev.shardlog.client.AckListener;
 import dev.shardlog.client.Router;
-import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.loglet.Backend;
@@ -11,7 +10,6 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.LogReader;
-import dev.shardlog.reader.Page;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -20,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Reaches the real cluster, through a router for writes and a reader for the log. */
 public final class NetworkCalls implements ClusterCalls {
@@ -55,18 +52,8 @@ public final class NetworkCalls implements ClusterCalls {
     }
 
     @Override
-    public CompletableFuture<Supplier<LogPage>> read(int shard, long from, int maxBytes, Duration wait) {
-        return reader.read(shard, from, maxBytes, wait, true).thenApply(page -> () -> decode(page));
-    }
-
-    private static LogPage decode(Page page) {
-        return page.isEmpty()
-                ? new LogPage(List.of(), page.next(), "", "")
-                : new LogPage(
-                        page.records(),
-                        page.next(),
-                        page.segment().storedAs().toString(),
-                        page.segment().backend());
+    public CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait) {
+        return reader.read(shard, from, maxBytes, wait, true).thenApply(StoredExcerpt::new);
     }
 
     @Override

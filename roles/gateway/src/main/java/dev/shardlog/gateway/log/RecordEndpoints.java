@@ -7,6 +7,7 @@ import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.Excerpt;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
@@ -19,9 +20,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import tools.jackson.core.JsonGenerator;
 
 /** Reads a shard's log. */
@@ -58,28 +57,15 @@ public final class RecordEndpoints {
             throw new Failure(Failure.Kind.OVERLOADED, "the node has " + MAX_READS + " reads of the log open");
         }
         int wanted = Math.min(limit * GUESSED_RECORD_BYTES, SHARED_BYTES / (reads + 1));
-        CompletableFuture<Supplier<LogPage>> read =
+        CompletableFuture<Excerpt> read =
                 cluster.read(shard.number(), from, Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES), wait);
         reads++;
-        return read.thenCompose(page -> offload.run(() -> render(cut(page.get(), from, limit), packed)))
+        return read.thenCompose(found -> offload.run(() ->
+                        packed ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit)) : render(found.decode(limit))))
                 .whenComplete((reply, error) -> reads--);
     }
 
-    private static LogPage cut(LogPage page, long from, int limit) {
-        List<LogRecord> records =
-                page.records().subList(0, Math.min(limit, page.records().size()));
-        for (int i = 0; i < records.size(); i++) {
-            if (records.get(i).position() != from + i) {
-                throw new IllegalStateException("a page from " + from + " skips position " + (from + i));
-            }
-        }
-        return new LogPage(records, from + records.size(), page.segment(), page.backend());
-    }
-
-    private static Reply render(LogPage page, boolean packed) {
-        if (packed) {
-            return Reply.of(200, LogPage.MEDIA_TYPE, page.pack());
-        }
+    private static Reply render(LogPage page) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try (JsonGenerator out = ApiJson.MAPPER.createGenerator(body)) {
             out.writeStartObject().writeArrayPropertyStart("records");
