@@ -12,10 +12,9 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,9 +61,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final Route route;
     private final Steering steering;
     private final boolean[] probing;
-    private final ExecutorService caller = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("s3-calls").daemon().factory());
-    private final CompletableFuture<S3Clients> clients;
+    private final Lane general;
+    private volatile Lane uploads;
     private int calls;
     private String lastComplaint = "";
     private volatile boolean closed;
@@ -87,7 +85,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         int endpoints = config.endpoints().size();
         this.steering = new Steering(endpoints, loop.random().nextInt(endpoints));
         this.probing = new boolean[endpoints];
-        this.clients = CompletableFuture.supplyAsync(() -> new S3Clients(config, MAX_CALLS, timeout), caller);
+        this.general = new Lane("s3-calls", config, MAX_CALLS, timeout);
+        this.uploads = general;
         loop.execute(() -> {
             // The SDK takes some hundreds of milliseconds to load what a first call needs.
             loop.detach(get(WARM_UP_KEY).thenCompose(any -> list(WARM_UP_KEY, "")));
@@ -96,13 +95,14 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     /**
-     * For a node whose first PUT must be as quick as any other: stores one small object, rehearses, and keeps about this many
-     * connections open. Any thread may call, once.
+     * For a node whose every PUT must be quick, the first too: gives PUTs a lane that no burst of reads holds up, stores
+     * one small object, rehearses, and keeps about this many connections open. Any thread may call, once.
      */
     public void keepWarm(int connections) {
+        uploads = new Lane("s3-uploads", config, MAX_CALLS, timeout);
         Runnable touch = () -> {
             for (int connection = 0; connection < connections; connection++) {
-                loop.detach(call(this::headBucket));
+                loop.detach(touchUploads());
             }
         };
         loop.execute(() -> {
@@ -115,8 +115,12 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private void rehearse(int left) {
         if (left > 0) {
-            loop.detach(call(this::headBucket).thenRun(() -> rehearse(left - 1)));
+            loop.detach(touchUploads().thenRun(() -> rehearse(left - 1)));
         }
+    }
+
+    private CompletableFuture<Done> touchUploads() {
+        return call(uploads, steering.choose(loop.nowNs()), this::headBucket);
     }
 
     /** The value of the header {@code x-amz-checksum-crc32c}. */
@@ -129,6 +133,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
         return call(
+                uploads,
                 steering.chooseForPut(root + key, loop.nowNs()),
                 s3 -> s3.putObject(
                                 put -> put.bucket(config.name())
@@ -154,6 +159,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     private CompletableFuture<Optional<byte[]>> fetch(String key, @Nullable String range) {
         return call(
+                general,
                 steering.choose(root + key, loop.nowNs()),
                 s3 -> s3.getObject(
                                 get -> get.bucket(config.name()).key(root + key).range(range),
@@ -209,16 +215,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             int endpoint = each;
             if (!probing[endpoint] && steering.isInDoubt(endpoint, loop.nowNs())) {
                 probing[endpoint] = true;
-                loop.after(call(endpoint, this::headBucket), () -> probing[endpoint] = false);
+                loop.after(call(general, endpoint, this::headBucket), () -> probing[endpoint] = false);
             }
         }
     }
 
     private <T> CompletableFuture<T> call(Function<S3AsyncClient, CompletableFuture<T>> request) {
-        return call(steering.choose(loop.nowNs()), request);
+        return call(general, steering.choose(loop.nowNs()), request);
     }
 
-    private <T> CompletableFuture<T> call(int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
+    private <T> CompletableFuture<T> call(
+            Lane lane, int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
         if (closed) {
             return failedFuture(Failure.retryable("the bucket's client is closed"));
         }
@@ -227,10 +234,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         }
         calls++;
         steering.began(endpoint, loop.nowNs());
-        return route.carry(
-                        config.endpoints().get(endpoint),
-                        timeout,
-                        () -> clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller))
+        return route.carry(config.endpoints().get(endpoint), timeout, () -> lane.call(endpoint, request))
                 .handleAsync((value, error) -> finish(endpoint, value, error), loop);
     }
 
@@ -255,8 +259,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            caller.execute(() -> clients.join().close());
-            caller.shutdown();
+            Stream.of(general, uploads).distinct().forEach(Lane::close);
         }
     }
 }
