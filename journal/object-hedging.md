@@ -72,3 +72,50 @@ shards read theirs together in 0.57 s, with 5.3 GETs for each object.
 The service sends 2.1 to 2.2 bytes for each byte logged. A store that is short of bandwidth would be made slower by that, so
 second PUTs stop when the average PUT takes over 200 ms. The simulator draws each PUT's latency independently. On S3 two PUTs of one
 key may be slow together, which would shrink the gain; we have not measured S3.
+
+## Riding in the next object
+
+Once [the lead-in](lead-in.md) had hidden the cold start, the worst shard's p99 across a switch was simply the tail of the object log, about
+200 ms. The budget limits requests and not bytes, so we asked what more bytes could buy. A small model gave the measure itself: lognormal PUTs, 10 ms a
+MiB, confirmation in order, a carry after 90 ms with no budget, and 300 windows. With two services, 55 MB/s and 124 PUT/s:
+
+| PUTs of each object | Objects that a batch rides in | Bytes sent, and stored, for each byte | p50 | Worst shard |
+|---|---|---|---|---|
+| 2 | 1 | 2.4, 1.2 | 93 | 174 |
+| 3 | 1 | 3.3, 1.1 | 94 | 163 |
+| 4 | 1 | 4.0, 1.0 | 100 | 162 |
+| 1 | 3 | 3.0, 3.0 | 91 | 157 |
+| 1 | 4 | 3.9, 3.9 | 93 | 151 |
+| **2** | **2** | 4.0, 2.0 | 94 | 153 |
+| 2 | 3 | 5.6, 2.8 | 100 | 156 |
+
+Beyond four chances, the larger objects cost what the extra chance gains. An erasure code keeps objects small but needs several of them: by a hand
+calculation, the fourth fastest of eight PUTs is slower in the tail than the fastest of four (133 against 109 ms), so it was not built.
+
+Two and two (`01c74c3`) took the real figure with no switch from 206 ms to between 170 and 177 in most runs, at the same 130 PUT/s. It doubles the bytes
+sent, and the bundled store's network was already the limit at full size. So it applies only while all services together take under 100 MB/s. We
+wanted a controller that watches the PUTs' latency instead, but at a switch it would have no baseline yet.
+
+**What it broke.** Readers that catch up fetched twice the bytes, and `CostTest` failed with 7.8 GETs an object. They now take each run from the
+object with the even sequence, where two runs lie side by side. That left them better off than before: 0.5 GETs an object for one shard, against 1.0.
+
+## Fewer services
+
+Fewer services give each more of the budget, and so a shorter gap between objects. The model puts one service at 132 ms. On real processes, in
+three alternate pairs of runs at 100,000 writes/s, the worst shard's p99 on a warm switch was 157, 156 and 141 ms with one service, and 164, 162 and
+170 with two.
+
+The cluster could keep spare services idle by itself. We left that out: it needs a shared judgement of the load, which lags, and a surge would meet
+one service. That is a poor trade for 15 ms.
+
+## Uploads and reads in one client
+
+A reader that caught up sent bursts of 128 GETs through the thread that also signs every PUT. With 8 shards 30 s behind at 110,000 writes/s, in three
+alternate pairs of runs:
+
+| | Writes' p99 before | While it caught up | It took |
+|---|---|---|---|
+| One client (`853df18`) | 177, 171, 175 ms | 321, 293, 254 ms | 2.5, 2.0, 2.4 s |
+| **PUTs on their own threads and connections** (`98f2fa9`) | 177, 167, 171 ms | 214, 203, 197 ms | 2.3, 1.9, 1.9 s |
+
+At 200,000 writes/s on the same 8 cores it made no difference (317 against 333 ms, one run each), since the compilers then took the cores that were left.
