@@ -212,10 +212,6 @@ final class Holding {
         return replica != null && replica.lag().isBehind();
     }
 
-    boolean isIdle() {
-        return idle;
-    }
-
     boolean isServing() {
         return replica != null && replica.lag().hasCaughtUp();
     }

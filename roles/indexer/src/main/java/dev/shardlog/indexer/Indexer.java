@@ -44,7 +44,6 @@ public final class Indexer {
     private boolean passing;
     private boolean warm = true;
     private boolean behind;
-    private boolean closed;
 
     public Indexer(
             Loop loop,
@@ -98,18 +97,9 @@ public final class Indexer {
         return this;
     }
 
-    /** Lets go of every partition, and completes when their files are deleted. */
-    public CompletableFuture<Done> close() {
-        closed = true;
-        everHeld.values().forEach(holding -> holding.hold(false));
-        return everHeld.values().stream().allMatch(Holding::isIdle)
-                ? Done.now()
-                : around.loop().sleep(TICK).thenCompose(woken -> close());
-    }
-
     private void tick() {
         ClusterState state = around.metadata().state();
-        if (closed || !state.isCreated()) {
+        if (!state.isCreated()) {
             return;
         }
         follow(state);

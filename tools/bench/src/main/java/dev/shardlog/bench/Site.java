@@ -1,5 +1,6 @@
 package dev.shardlog.bench;
 
+import dev.shardlog.bench.nodes.Folders;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Scenario;
@@ -7,7 +8,6 @@ import dev.shardlog.bench.timeline.Faults;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Trust;
-import dev.shardlog.node.Folders;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.runtime.Failure;

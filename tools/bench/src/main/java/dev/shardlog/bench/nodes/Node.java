@@ -7,7 +7,6 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.node.Folders;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.faults.Impair;
 import dev.shardlog.node.faults.Impairment;

@@ -1,5 +1,6 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.indexer.IndexFolders;
 import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.IndexerTuning;
@@ -39,7 +40,7 @@ final class IndexerRole {
                         IndexFolders.under(node.folder()),
                         IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors()))
                 .holdBackUntil(warm));
-        try (WarmUp warmUp = new WarmUp(node.folder().resolve("warm-up"))) {
+        try (WarmUp warmUp = new WarmUp(Role.INDEXER)) {
             GatewayPart.start(node, warmUp);
             warmUp.compileCode();
             host.loop().execute(() -> warm.complete(Done.DONE));

@@ -1,5 +1,6 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.cluster.Role;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
@@ -11,7 +12,7 @@ final class WriterRole {
     private WriterRole() {}
 
     static void start(Node node, Host host) {
-        try (WarmUp warmUp = new WarmUp(null)) {
+        try (WarmUp warmUp = new WarmUp(Role.WRITER)) {
             GatewayPart.start(node, warmUp);
         }
         host.build(() -> new Writer(

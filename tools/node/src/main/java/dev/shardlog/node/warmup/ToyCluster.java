@@ -16,21 +16,15 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.writer.Writer;
 import dev.shardlog.writer.WriterTuning;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A real gateway, writer and indexers on one loop, with stand-ins for the rest. No shard is on both indexers. */
 final class ToyCluster {
@@ -46,12 +40,11 @@ final class ToyCluster {
     private final LocalNetwork network;
     private final MetadataClient metadata;
     private final Function<String, Backend> backends;
-    private final List<Indexer> indexers = new ArrayList<>();
 
     final Gateway gateway;
 
-    /** @param folder for the indexers' files; with none, they are stand-ins too */
-    ToyCluster(Loop loop, @Nullable Path folder) {
+    /** @param withLucene false to have stand-ins for the indexers too */
+    ToyCluster(Loop loop, boolean withLucene) {
         Address store = addressOf("warm-up-metadata");
         Backend backend = new ForgetfulBackend(loop);
         this.loop = loop;
@@ -73,27 +66,19 @@ final class ToyCluster {
                 join(WRITER, Role.WRITER),
                 backends,
                 WriterTuning.DEFAULT);
-        INDEXERS.forEach(name -> startIndexer(name, folder));
+        INDEXERS.forEach(name -> startIndexer(name, withLucene));
         this.gateway = Gateway.connect(loop, network, metadata, backends, WRITER, TOKEN);
     }
 
-    private void startIndexer(String name, @Nullable Path folder) {
+    private void startIndexer(String name, boolean withLucene) {
         Presence presence = join(name, Role.INDEXER);
         LocalNetwork own = network.at(addressOf(name));
-        if (folder == null) {
+        if (!withLucene) {
             CannedReplica.serveOn(own);
             return;
         }
         LogSource log = LogSource.of(new LogReader(loop, own, metadata, backends, Duration.ofMillis(1)));
-        indexers.add(new Indexer(
-                loop,
-                own,
-                metadata,
-                presence,
-                log,
-                new SilentBucket(),
-                IndexFolders.under(folder.resolve(name)),
-                SMALL));
+        var _ = new Indexer(loop, own, metadata, presence, log, new SilentBucket(), IndexFolders.inMemory(), SMALL);
     }
 
     private Presence join(String name, Role role) {
@@ -102,10 +87,5 @@ final class ToyCluster {
 
     private static Address addressOf(String name) {
         return new Address(name, 1);
-    }
-
-    /** Completes when no file is open. */
-    CompletableFuture<List<Done>> close() {
-        return Futures.all(indexers.stream().map(Indexer::close).toList());
     }
 }

@@ -3,15 +3,13 @@ package dev.shardlog.node.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer.Call;
-import dev.shardlog.node.Folders;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +17,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,21 +26,18 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final Duration LOAD_LIMIT = Duration.ofSeconds(15);
+    private static final Duration LIMIT = Duration.ofMinutes(1);
     private static final Duration COMPILE_TIME = Duration.ofSeconds(4);
-    private static final Duration CLOSE_LIMIT = Duration.ofSeconds(3);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
     private final CompletableFuture<ToyCluster> cluster = new CompletableFuture<>();
     private final CompletableFuture<Done> broken = new CompletableFuture<>();
     private final EventLoop loop = new EventLoop("warm-up", broken::completeExceptionally);
     private final Script script = new Script(loop);
-    private final @Nullable Path folder;
-    private volatile boolean wanted = true;
+    private final boolean withLucene;
 
-    /** @param folder where to keep an index, which is deleted before and after; null on a node that has no indexer */
-    public WarmUp(@Nullable Path folder) {
-        this.folder = folder;
+    public WarmUp(Role role) {
+        this.withLucene = role == Role.INDEXER;
     }
 
     /**
@@ -53,9 +47,8 @@ public final class WarmUp implements AutoCloseable {
      * @return whether all were answered as they should be
      */
     public boolean loadCode() {
-        deleteFolder();
-        return await(LOAD_LIMIT, () -> {
-            cluster.complete(new ToyCluster(loop, folder));
+        return await(() -> {
+            cluster.complete(new ToyCluster(loop, withLucene));
             CompletableFuture<?> sent = Done.now();
             for (Call call : script.eachKind()) {
                 sent = sent.thenCompose(before -> send(call));
@@ -69,8 +62,8 @@ public final class WarmUp implements AutoCloseable {
         String tiers = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("TieredStopAtLevel")
                 .getValue();
-        if (tiers.equals("4") && wanted) {
-            await(COMPILE_TIME.plus(CLOSE_LIMIT), () -> repeat(loop.nowNs(), new CompletableFuture<>()));
+        if (tiers.equals("4") && !broken.isDone()) {
+            await(() -> repeat(loop.nowNs(), new CompletableFuture<>()));
         }
     }
 
@@ -88,7 +81,7 @@ public final class WarmUp implements AutoCloseable {
     private CompletableFuture<Done> send(Call call) {
         return loop.retry(
                 RETRY_PAUSE,
-                () -> wanted,
+                () -> !broken.isDone(),
                 () -> cluster.join().gateway.answer(call).thenApply(reply -> {
                     if (reply.status() < 300 || reply.status() == 404) {
                         return Done.DONE;
@@ -99,35 +92,20 @@ public final class WarmUp implements AutoCloseable {
                 }));
     }
 
-    private boolean await(Duration limit, Supplier<CompletableFuture<?>> step) {
+    private boolean await(Supplier<CompletableFuture<?>> step) {
         try {
             CompletableFuture.anyOf(broken, Done.now().thenComposeAsync(begun -> step.get(), loop))
-                    .get(limit.toMillis(), TimeUnit.MILLISECONDS);
+                    .get(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
             return true;
         } catch (ExecutionException | TimeoutException | InterruptedException trouble) {
-            if (wanted) {
-                LOG.warn("the warm-up ended early, so the first requests may be slow: {}", trouble.toString());
-            }
-            wanted = false;
+            LOG.warn("the warm-up ended early, so the first requests may be slow: {}", trouble.toString());
+            broken.completeExceptionally(trouble);
             return false;
         }
     }
 
     @Override
     public void close() {
-        wanted = false;
-        await(CLOSE_LIMIT, () -> cluster.thenCompose(ToyCluster::close));
         loop.close();
-        deleteFolder();
-    }
-
-    private void deleteFolder() {
-        try {
-            if (folder != null) {
-                Folders.delete(folder);
-            }
-        } catch (UncheckedIOException trouble) {
-            LOG.warn("cannot delete {}: {}", folder, trouble.toString());
-        }
     }
 }

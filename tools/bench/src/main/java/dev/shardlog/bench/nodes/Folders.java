@@ -1,4 +1,4 @@
-package dev.shardlog.node;
+package dev.shardlog.bench.nodes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class Folders {
     private Folders() {}
 
-    public static void copy(Path from, Path to) throws IOException {
+    static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(requireNonNull(to.getParent()));
         try (Stream<Path> paths = Files.walk(from)) {
             for (Path path : paths.toList()) {
