@@ -1,13 +1,11 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.files.DiskFolder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collection;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FilterDirectory;
-import org.apache.lucene.store.NIOFSDirectory;
 
 /** Where an indexer keeps Lucene's files. */
 public interface IndexFolders {
@@ -23,14 +21,8 @@ public interface IndexFolders {
         return partition -> new ByteBuffersDirectory();
     }
 
-    /** Real folders. Nothing in them is synced: they are verified on opening, and can always be rebuilt. */
+    /** Real folders. */
     static IndexFolders under(Path root) {
-        return partition -> new FilterDirectory(new NIOFSDirectory(root.resolve("partition-" + partition))) {
-            @Override
-            public void sync(Collection<String> names) {}
-
-            @Override
-            public void syncMetaData() {}
-        };
+        return partition -> new DiskFolder(root.resolve("partition-" + partition));
     }
 }

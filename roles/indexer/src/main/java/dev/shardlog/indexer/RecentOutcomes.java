@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The outcomes of a partition's latest writes, until their gateways have asked for them. It lives on the loop. */
 final class RecentOutcomes {
@@ -85,11 +86,13 @@ final class RecentOutcomes {
     private final long maxBytes;
     private final List<NavigableMap<Long, Page>> bySlot = new ArrayList<>();
     private final ArrayDeque<Page> oldestFirst = new ArrayDeque<>();
+    private final @Nullable Page[] newest;
     private long bytes;
 
     RecentOutcomes(Loop loop, int slots, long maxBytes) {
         this.loop = loop;
         this.maxBytes = maxBytes;
+        this.newest = new Page[slots];
         IntStream.range(0, slots).forEach(slot -> bySlot.add(new TreeMap<>()));
     }
 
@@ -99,6 +102,9 @@ final class RecentOutcomes {
             Page oldest = oldestFirst.removeFirst();
             bySlot.get(oldest.slot).remove(oldest.from);
             bytes -= oldest.bytes();
+            if (oldest.equals(newest[oldest.slot])) {
+                newest[oldest.slot] = null;
+            }
         }
         long nowNs = loop.nowNs();
         for (Run run : runs) {
@@ -110,16 +116,17 @@ final class RecentOutcomes {
     }
 
     private Page pageFor(Run run, long nowNs) {
-        Map.Entry<Long, Page> last = bySlot.get(run.slot()).lastEntry();
+        Page last = newest[run.slot()];
         if (last != null
-                && last.getKey() + last.getValue().size == run.from()
-                && nowNs - last.getValue().sinceNs < PAGE_SPAN.toNanos()
-                && last.getValue().bytes() < maxBytes / PAGES_IN_BUDGET) {
-            return last.getValue();
+                && last.from + last.size == run.from()
+                && nowNs - last.sinceNs < PAGE_SPAN.toNanos()
+                && last.bytes() < maxBytes / PAGES_IN_BUDGET) {
+            return last;
         }
         Page page = new Page(run.slot(), run.from(), nowNs);
         bySlot.get(run.slot()).put(run.from(), page);
         oldestFirst.addLast(page);
+        newest[run.slot()] = page;
         bytes += page.bytes();
         return page;
     }
