@@ -12,11 +12,12 @@ import java.time.Duration;
  * @param packBytes the size of a snapshot's objects
  */
 public record IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
-    public static IndexerTuning forMachine(long heapBytes, int cores) {
+    /** @param aimBytes the size that the collector tries to keep the heap under */
+    public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
         return new IndexerTuning(
                 Duration.ofMillis(600),
                 Math.min(heapBytes / 12, 256 << 20),
-                heapBytes / 4,
+                aimBytes / 4,
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20);
     }

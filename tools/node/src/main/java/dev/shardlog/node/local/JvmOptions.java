@@ -59,7 +59,7 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
         }
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role));
-            options.addAll(sized ? collectorSizes(role, usualMib) : List.of());
+            options.addAll(sized ? collectorSizes(role, usualMib, reserves ? usualMib : mostMib * 2 / 3) : List.of());
         }
         options.addAll(chosen);
         return options;
@@ -78,9 +78,10 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                         "-XX:MaxTenuringThreshold=1");
     }
 
-    private static List<String> collectorSizes(Role role, long usualMib) {
+    /** @param aimMib what ZGC tries to stay under; near it, collections follow each other without a break */
+    private static List<String> collectorSizes(Role role, long usualMib, long aimMib) {
         return role == Role.INDEXER
-                ? List.of("-XX:SoftMaxHeapSize=" + usualMib + "m")
+                ? List.of("-XX:SoftMaxHeapSize=" + aimMib + "m")
                 : List.of("-XX:MaxNewSize=" + usualMib / 2 + "m", "-XX:NewSize=" + usualMib / 4 + "m");
     }
 

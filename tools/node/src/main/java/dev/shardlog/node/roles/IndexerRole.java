@@ -1,5 +1,6 @@
 package dev.shardlog.node.roles;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.indexer.IndexFolders;
 import dev.shardlog.indexer.Indexer;
@@ -10,6 +11,7 @@ import dev.shardlog.node.Node;
 import dev.shardlog.node.warmup.WarmUp;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Done;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
@@ -25,6 +27,13 @@ final class IndexerRole {
 
     private IndexerRole() {}
 
+    /** It is the largest heap, unless an option has lowered it. */
+    private static long softMaxHeapBytes() {
+        return Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("SoftMaxHeapSize")
+                .getValue());
+    }
+
     static void start(Node node, Host host) {
         VECTOR_LOG.setLevel(Level.SEVERE);
         Runtime jvm = Runtime.getRuntime();
@@ -38,7 +47,7 @@ final class IndexerRole {
                                 host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
                         host.bucket(),
                         IndexFolders.under(node.folder()),
-                        IndexerTuning.forMachine(jvm.maxMemory(), jvm.availableProcessors()))
+                        IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))
                 .holdBackUntil(warm));
         try (WarmUp warmUp = new WarmUp(Role.INDEXER)) {
             GatewayPart.start(node, warmUp);
