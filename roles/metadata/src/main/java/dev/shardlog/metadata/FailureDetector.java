@@ -111,12 +111,14 @@ final class FailureDetector {
         noticeNewTerm();
         long nowNs = clock.nowNs();
         List<Member> up = new ArrayList<>();
-        int quiet = 0;
+        List<Member> quiet = new ArrayList<>();
         for (Member member : feed.state().members().values()) {
             Watch watch = watch(member);
             if (member.up()) {
                 up.add(member);
-                quiet += nowNs - watch.silentSinceNs > SILENCE_NS / 2 ? 1 : 0;
+                if (nowNs - watch.silentSinceNs > SILENCE_NS / 2) {
+                    quiet.add(member);
+                }
             } else {
                 watch.upSinceNs = nowNs;
             }
@@ -124,7 +126,7 @@ final class FailureDetector {
         if (!consensus.leads()) {
             return;
         }
-        boolean widespread = quiet > Math.max(2, up.size() / 3);
+        boolean widespread = quiet.size() > Math.max(2, up.size() / 3) && !isOneWholeZone(quiet, up);
         for (Member member : up) {
             Watch watch = watch(member);
             boolean patient = widespread || nowNs - watch.upSinceNs < SETTLING_NS;
@@ -135,6 +137,14 @@ final class FailureDetector {
                 knock(member, watch);
             }
         }
+    }
+
+    /** Then the likeliest cause is the loss of that zone, and not load or the leader's own network. */
+    private static boolean isOneWholeZone(List<Member> quiet, List<Member> up) {
+        String zone = quiet.getFirst().zone();
+        return quiet.size() < up.size()
+                && quiet.equals(
+                        up.stream().filter(member -> member.zone().equals(zone)).toList());
     }
 
     /** A node that is slow, paused or cut off lets the call time out. One that fails it sooner is not listening. */

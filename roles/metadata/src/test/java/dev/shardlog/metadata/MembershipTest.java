@@ -27,12 +27,16 @@ final class MembershipTest {
             IntStream.range(0, 6).mapToObj(this::start).toList();
 
     private Membership start(int number) {
+        return start(number, "a");
+    }
+
+    private Membership start(int number, String zone) {
         SimNode node = rig.world.start("w" + number);
         nodes.add(node);
         return new Membership(
                 node,
                 rig.client(node),
-                new Member(node.name(), Role.WRITER, "a", "", node.address(), "", 0, Liveness.UP));
+                new Member(node.name(), Role.WRITER, zone, "", node.address(), "", 0, Liveness.UP));
     }
 
     private Member listed(int number) {
@@ -125,6 +129,18 @@ final class MembershipTest {
         assertThat(observer.state().version()).isEqualTo(version);
         rig.runMillis(1000);
         assertThat(observer.state().members().values()).filteredOn(Member::up).hasSize(2);
+    }
+
+    @Test
+    void aWholeZoneThatIsSilentAloneGetsNoLonger() {
+        IntStream.range(6, 12).forEach(number -> start(number, "b"));
+        rig.runMillis(6000);
+        nodes.subList(0, 6).forEach(SimNode::pause);
+        rig.runMillis(850);
+        assertThat(observer.state().members().values())
+                .filteredOn(Member::up)
+                .hasSize(6)
+                .allMatch(member -> member.zone().equals("b"));
     }
 
     @Test
