@@ -62,7 +62,7 @@ public final class Entry {
             out.putInt(write.doc().length).putChar((char) write.conditions().length);
             out.put(names[2 * i]).put(names[2 * i + 1]).put(write.doc()).put(write.conditions());
         }
-        return framed(out, shard, writes.size());
+        return framed(out.array(), shard, writes.size());
     }
 
     /** The bytes of an entry of shard 0 with {@code count} writes of these entries, after their first {@code skip}. */
@@ -80,15 +80,16 @@ public final class Entry {
         Invariants.require(passed >= skip + count, "an excerpt lies within its entries");
         ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
         parts.forEach(out::put);
-        return framed(out, 0, count).array;
+        return framed(out.array(), 0, count).array;
     }
 
-    private static Entry framed(ByteBuffer out, int shard, int count) {
-        out.putInt(0, out.capacity())
+    private static Entry framed(byte[] array, int shard, int count) {
+        ByteBuffer.wrap(array)
+                .putInt(0, array.length)
                 .put(VERSION_AT, VERSION)
                 .putInt(SHARD_AT, shard)
                 .putInt(COUNT_AT, count);
-        return new Entry(out.array(), 0).checksummed();
+        return new Entry(array, 0).checksummed();
     }
 
     /** A number out of range gives the start or the end of the writes. */
