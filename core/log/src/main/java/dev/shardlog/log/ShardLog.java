@@ -44,6 +44,8 @@ public final class ShardLog {
 
     /** Checkpoints take at most about one part in this many of the log. */
     private static final int CHECKPOINT_RATIO = 16;
+    /** And at least this, so that a takeover has little to replay when there are few producers. */
+    private static final int CHEAP_CHECKPOINT_RATIO = 64;
 
     /** A link that has not committed yet, and the segment that it adds. */
     private record Bridge(Link link, OpenSegment next) {}
@@ -161,7 +163,10 @@ public final class ShardLog {
 
     private byte[] checkpoint(long asOf) {
         byte[] checkpoint = producers.checkpoint(asOf);
-        bytesUntilCheckpoint = Math.max(tuning.checkpointEveryBytes(), (long) CHECKPOINT_RATIO * checkpoint.length);
+        bytesUntilCheckpoint = Math.clamp(
+                tuning.checkpointEveryBytes(),
+                (long) CHECKPOINT_RATIO * checkpoint.length,
+                (long) CHEAP_CHECKPOINT_RATIO * checkpoint.length);
         return checkpoint;
     }
 
