@@ -1,6 +1,7 @@
 package dev.shardlog.reader;
 
 import static dev.shardlog.runtime.Invariants.require;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads any shard from any position. Reads that wait at the tail share one poll for each writer. */
@@ -81,7 +83,7 @@ public final class LogReader {
 
     /**
      * For each shard, a position at or past every write acknowledged before this call. A shard is absent if its writer
-     * does not answer, or cannot confirm that it still owns it.
+     * does not answer, or is not confirmed to own it still.
      */
     public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
         ClusterState state = metadata.state();
@@ -95,14 +97,30 @@ public final class LogReader {
         }
         Map<Integer, Long> tails = new TreeMap<>();
         List<CompletableFuture<Done>> calls = new ArrayList<>();
-        byWriter.forEach((writer, owned) -> calls.add(network.call(writer, new ConfirmTails(owned), CONFIRM_TIMEOUT)
-                .handle((answer, unreachable) -> {
-                    if (answer != null) {
-                        tails.putAll(answer.tails());
-                    }
-                    return Done.DONE;
-                })));
+        byWriter.forEach((writer, owned) -> calls.add(confirm(writer, owned).handle((confirmed, unreachable) -> {
+            if (confirmed != null) {
+                tails.putAll(confirmed);
+            }
+            return Done.DONE;
+        })));
         return Futures.all(calls).thenApply(done -> tails);
+    }
+
+    /**
+     * Asks the writer and the metadata at once. Having the writer ask takes a round trip more, but also works if only
+     * the writer reaches the metadata, or if it is of a release that makes no claims.
+     */
+    private CompletableFuture<Map<Integer, Long>> confirm(Address writer, List<Integer> shards) {
+        Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () ->
+                network.call(writer, new ConfirmTails(shards), CONFIRM_TIMEOUT).thenApply(ConfirmTails.Tails::tails);
+        if (!metadata.reachable()) {
+            return inTurn.get();
+        }
+        CompletableFuture<ClusterState> state = loop.within(CONFIRM_TIMEOUT, "reading the metadata", metadata.sync());
+        return network.call(writer, new ClaimTails(shards), CONFIRM_TIMEOUT)
+                .thenCompose(claims -> state.thenApply(claims::confirmedBy))
+                .exceptionallyCompose(error ->
+                        Failure.of(error).kind() == Failure.Kind.RETRYABLE ? inTurn.get() : failedFuture(error));
     }
 
     /** Brings the next poll forward, because someone waits for a write that is known to be there. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Loop;
@@ -12,8 +13,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells readers what has been released, and gives them the batches that are still in memory. */
@@ -53,19 +52,21 @@ final class TailServer {
 
     /** A writer that was deposed without knowing it must not pass off its tail as the shard's. */
     CompletableFuture<ConfirmTails.Tails> confirm(ConfirmTails request) {
-        return metadata.sync().thenApply(state -> {
-            Map<Integer, Long> tails = new TreeMap<>();
-            for (int number : request.shards()) {
-                OwnedShard shard = shards.get(number);
-                ShardLog log = shards.writableLog(number);
-                if (shard != null
-                        && log != null
-                        && shard.epoch == state.shard(number).chain().epoch()) {
-                    tails.put(number, log.tail());
-                }
+        return metadata.sync()
+                .thenApply(
+                        state -> new ConfirmTails.Tails(claim(request.shards()).confirmedBy(state)));
+    }
+
+    ClaimTails.Claims claim(List<Integer> numbers) {
+        List<ClaimTails.Claim> claims = new ArrayList<>();
+        for (int number : numbers) {
+            OwnedShard shard = shards.get(number);
+            ShardLog log = shards.writableLog(number);
+            if (shard != null && log != null) {
+                claims.add(new ClaimTails.Claim(number, shard.epoch, log.tail()));
             }
-            return new ConfirmTails.Tails(tails);
-        });
+        }
+        return new ClaimTails.Claims(claims);
     }
 
     /** Call when any tail or mark may have moved. */

@@ -20,6 +20,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Routes;
+import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
 import dev.shardlog.runtime.Condition;
@@ -96,6 +97,7 @@ public final class Writer {
         network.serveInParts(Append.class, intake::append);
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);
+        network.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
         network.serve(
                 Routes.Lookup.class, lookup -> completedFuture(metadata.state().routes()));
         network.serve(

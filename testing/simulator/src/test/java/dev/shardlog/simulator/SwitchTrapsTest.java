@@ -13,7 +13,9 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
+import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
@@ -24,6 +26,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -405,6 +408,36 @@ class SwitchTrapsTest {
                 .isInstanceOfSatisfying(
                         Failure.class,
                         failure -> assertThat(failure.isPassing()).isTrue());
+        cut.lift();
+        deaf.lift();
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @Test
+    @Tag("trap-40")
+    void aReaderThatStillAsksACutOffWriterDoesNotBelieveItsClaim() {
+        Scene scene = new Scene(1, BROKERS);
+        String old = scene.owner(0);
+        SimCluster.Running getter = scene.cluster.attach("getter");
+        LogReader reader = Clients.readerOn(getter);
+        scene.runMillis(1000);
+        assertThat(scene.world.await(reader.tails(List.of(0)))).containsEntry(0, 0L);
+        getter.node().pause();
+        Wires.Rule stale = scene.world.wires().drop(message -> message.to().equals("getter"));
+        Wires.Rule cut = scene.world.wires().drop(scene.between(old, "metadata", false));
+        Wires.Rule deaf = scene.world
+                .wires()
+                .drop(message -> message.answer() && message.to().equals(old));
+        scene.awaitTakeover(0, old);
+        scene.call(0).await();
+        stale.lift();
+        Wires.Rule claimed =
+                scene.world.wires().hold(message -> message.answer() && message.request() instanceof ClaimTails);
+        CompletableFuture<Map<Integer, Long>> tails = reader.tails(List.of(0));
+        getter.node().resume();
+        scene.until("the old writer has answered", () -> claimed.hits() == 1);
+        claimed.lift();
+        assertThat(scene.world.await(tails)).isEmpty();
         cut.lift();
         deaf.lift();
         assertThat(scene.verify()).isEqualTo(1);

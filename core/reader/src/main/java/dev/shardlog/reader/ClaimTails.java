@@ -1,0 +1,28 @@
+package dev.shardlog.reader;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.runtime.Request;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares. */
+public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims> {
+    public record Claim(int shard, int epoch, long tail) {}
+
+    public record Claims(List<Claim> claims) {
+        /**
+         * By shard, the tails whose epochs still stand in a state. Each covers every write that was acknowledged before
+         * both the claim and the linearizable read of that state began, so the two may overlap.
+         */
+        public Map<Integer, Long> confirmedBy(ClusterState state) {
+            Map<Integer, Long> tails = new TreeMap<>();
+            for (Claim claim : claims) {
+                if (claim.epoch() == state.shard(claim.shard()).chain().epoch()) {
+                    tails.put(claim.shard(), claim.tail());
+                }
+            }
+            return tails;
+        }
+    }
+}
