@@ -30,7 +30,7 @@ first switch still cost 410 ms.
 
 ## What we chose
 
-A shard that is to move sends copies of what it releases to its destination, and cuts after four rounds, or after 1 s. A round lasts until
+A shard that is to move sends copies of what it releases to its destination, and cuts after four rounds, or after 0.8 s. (With 1 s, a switch on saturated cores took 1.94 s of the 2 allowed.) A round lasts until
 what was sent before it is confirmed. That needs no threshold for "warm": a cold path makes the rounds long, and on brokers all four take about 20 ms.
 
 It sits in the writer's steering, not in the preflight. So it also covers later waves, the return from a fallback, and the return to a
@@ -39,7 +39,7 @@ service that has just restarted. The throwaway segment needed no new protocol, s
 ## What it costs
 
 - A switch to objects takes 0.3 to 0.6 s longer: 1.0 to 1.4 s in those runs, against 0.6 to 0.7. The goal is 2 s.
-- The copies are stored and deleted: at most a second of writes, and at most 32 MiB in a writer's memory.
+- The copies are stored and deleted: under a second of writes, and at most 32 MiB in a writer's memory.
 - The writer's own compiled code meets a second kind of backend when the lead-in begins. Waits on brokers rose to 70 to 120 ms for about 300 ms.
 
 ## A wrong first guess

@@ -19,7 +19,7 @@ import java.time.Duration;
  */
 final class LeadIn implements Loglet.Listener {
     private static final int ROUNDS = 4;
-    private static final Duration LIMIT = Duration.ofSeconds(1);
+    private static final Duration LIMIT = Duration.ofMillis(800);
 
     final Destination destination;
 
