@@ -17,3 +17,24 @@ skip the cache and pay only for the blocks that they touch.
 **What else it took.** Lucene wraps a failed read in whatever it likes, and a search turned some of those into a 400. So the folder itself
 remembers the failure, and every task is judged by that. A failed read can also leave a terms reader half moved, and a get that was queued
 behind it would trust that reader; hence the check after tasks that succeed too.
+
+## What it costs
+
+`LayoutTrial` (dc27c44) ran four folders at once on 8 cores of a busy machine, three times, with 300,000 documents. It counts one thread's CPU, in µs. Its
+searches fetch no sources.
+
+| Reads | A write | A search |
+|---|---|---|
+| Mapped, unchecked (before) | 19.6, 17.9, 18.7 | 159, 151, 160 |
+| Checked, from a mapping | 20.1, 18.4, 18.8 | 159, 147, 154 |
+| **Checked, by system calls** | 18.5, 17.1, 18.2 | 152, 148, 162 |
+| The same, with a cache of only 4 MiB | 19.1, 17.4, 18.5 | 205, 200, 208 |
+
+I expected a mapping underneath to be faster, and it was not. Segments live for seconds, so their page faults and unmapping are the likely reason.
+
+The first version let merges fill the cache with files that they were about to delete, and sized it by the largest heap, not by the heap that ZGC aims for.
+
+## On real processes
+
+A cluster was loaded by b1ee728, stopped, and started with checked reads; no partition was rebuilt. Then 300 bits were flipped in random files of both
+running indexers, between updates. Partitions were opened again 88 times. All 400 searches and 400 gets matched a model, none was refused, and all digests agreed.

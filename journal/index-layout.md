@@ -23,10 +23,21 @@ saves nothing on random filler; the price is that real text is stored uncompress
 
 Updating in place was the favourite beforehand, and lost. Lucene rewrites a segment's whole column at each refresh that
 touches it, so the cost follows the size of the index and not the number of changes. Its search figure flatters it,
-since the trial never consults the updated columns. It may still win for documents with much more text than an
-eight-word title, which was not measured.
+since the trial never consults the updated columns.
 
 Merging later (a floor of 2 MB, 16 segments a tier) wrote 12% less and made searches 25% dearer, so the defaults stay.
+
+## Long texts
+
+In place should do best with much text and only changes of price. The trial at dc27c44 has 1,250,000 documents of 58 words and no upserts. All four runs
+shared a busy machine at the same time.
+
+| Writes in a refresh | Re-index: CPU and bytes for a write | In place |
+|---|---|---|
+| 30,000, as at full speed | 44 µs; 1,204 | 42 µs; 1,853 |
+| 750, as at 5,000 a second | 81 µs; 2,081 | 114 µs; 5,164 |
+
+It ties at best, and that is against Lucene's own inverter, which [indexers no longer use](batch-inversion.md).
 
 ## The collector
 

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
  * @param bufferBytes the budget for each of: pages not yet applied, changed documents, documents being indexed, and
- *     Lucene's buffers
+ *     drafts of segments
  * @param cacheBytes the budget for checked pages of Lucene's files
  * @param packBytes the size of a snapshot's objects
  */
