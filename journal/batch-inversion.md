@@ -23,7 +23,7 @@ One thread's CPU to turn a batch into a segment in memory, in µs for each docum
 | 2,000 documents, each with 20 of 5,000 fields | 92 | 76 |
 | One document | 126 | 122 |
 
-The price is about 1,000 lines. `DrafterTest` compares every term, position, norm, point and column with Lucene's own. It caught one wrong guess: that
+The price is about 1,400 lines. `DrafterTest` compares every term, position, norm, point and column with Lucene's own. It caught one wrong guess: that
 a text is ASCII if its UTF-8 is as long as it is. A lone surrogate encodes as `?`, and Lucene's tokeniser then drops the words before it.
 
 ## What the profile showed next
@@ -32,7 +32,7 @@ a text is ASCII if its UTF-8 is as long as it is. A lone surrogate encodes as `?
 |---|---|---|---|
 | Lucene scanned a field's norms from their start for each term, whenever some document lacked the field | 7% (whole database) | Norms in an array | Under 1% |
 | A lookup searched each segment's terms in turn | 9% (updates) | A Bloom filter for each segment | 3% |
-| Three parsers for each partial update | 43% of all garbage (updates) | A scan for the spans of JSON that is known to be valid | One parser |
+| Three parsers for each partial update | 36% of all garbage (updates) | A scan for the spans of JSON that is known to be valid | One parser |
 | Sources written 8 KiB at a time | 6% (whole database) | 128 KiB (562c05a) | 3% |
 | ZGC ran without a break to stay under 1.9 GB | 14% (updates) | Aim for two thirds of the heap, unless memory is reserved (f319b85) | 8%; no gain in a bulk load |
 

@@ -3,4 +3,5 @@
 - A replica that had not yet heard of an index refused a delete in it, while the other replica remembered the deletion,
   so the next write gave them different versions. Found by rereading the rule that only settled facts may decide a write.
   The gateway now refuses such deletes, and `OutcomesTest.aReplicaThatHasNotHeardOfAnIndexCountsADeleteAsTheOtherDoes` holds it.
-| A document write's 1.8 s began only after parsing and a wait for the metadata, so its answer could pass 2 s | Reading, after the same bug in `_append`; `ActionsTest` |
+- A write's 1.8 s began only after parsing and a wait for the metadata, so its answer could pass 2 s. Found by reading, after the same
+  bug in `_append`. `ActionsTest.theWaitForTheMetadataIsTakenFromTheWaitForTheLog` holds it.
