@@ -2,23 +2,19 @@ package dev.shardlog.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Parses and renders off the loop when the work is big enough to be worth two hops between threads. */
 public final class Offload {
     private static final int INLINE_BYTES = 16 << 10;
     private static final int LANES = 4;
 
-    private final List<Worker> lanes;
-    private final int[] queued = new int[LANES];
+    private final Lanes lanes;
 
     public Offload(Loop loop) {
-        this.lanes = IntStream.range(0, LANES)
-                .mapToObj(lane -> loop.worker("offload-" + lane))
-                .toList();
+        this.lanes = new Lanes(loop, "offload", LANES);
     }
 
     /** Completes on the loop. A task handles about {@code bytes} bytes, and must not touch the loop's state. */
@@ -28,12 +24,7 @@ public final class Offload {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
     public <T> CompletableFuture<T> run(Supplier<T> task) {
-        int lane = IntStream.range(0, LANES).reduce(0, (best, next) -> queued[next] < queued[best] ? next : best);
-        queued[lane]++;
-        return lanes.get(lane).run(() -> attempt(task)).thenCompose(outcome -> {
-            queued[lane]--;
-            return outcome;
-        });
+        return lanes.run(() -> attempt(task)).thenCompose(Function.identity());
     }
 
     /** These tasks change nothing, so a bug in one costs its request a 500 and need not stop the node. */

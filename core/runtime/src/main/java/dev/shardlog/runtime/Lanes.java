@@ -1,25 +1,24 @@
-package dev.shardlog.objectstore;
+package dev.shardlog.runtime;
 
-import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Worker;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A few workers. Each task goes to the one with the fewest, so that one slow task holds up no other. */
-final class Lanes {
+public final class Lanes {
     private final List<Worker> workers;
     private final int[] tasks;
 
-    Lanes(Loop loop, String name, int count) {
+    public Lanes(Loop loop, String name, int count) {
         workers = IntStream.range(0, count)
                 .mapToObj(lane -> loop.worker(name + "-" + lane))
                 .toList();
         tasks = new int[count];
     }
 
-    <T> CompletableFuture<T> run(Callable<T> task) {
+    /** As {@link Worker#run}, but in no order. */
+    public <T> CompletableFuture<T> run(Callable<T> task) {
         int lane =
                 IntStream.range(0, tasks.length).reduce(0, (best, other) -> tasks[other] < tasks[best] ? other : best);
         tasks[lane]++;
