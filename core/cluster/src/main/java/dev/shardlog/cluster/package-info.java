@@ -10,7 +10,8 @@
  * (which writer has a {@code Shard}), {@code Replicas} (which indexers hold it) and {@code Plans} (how an order is
  * carried out).
  *
- * <p>On a node, {@code MetadataClient} keeps the copy, {@code Membership} joins and sends heartbeats, and {@code
- * BackendRegistry} shows a backend its part.
+ * <p>On a node, {@code MetadataClient} keeps a {@code StateCopy}, fed by the members or by the relay that the
+ * {@code FeedTree} names. {@code Membership} joins and sends heartbeats, and {@code BackendRegistry} shows a backend
+ * its part.
  */
 package dev.shardlog.cluster;

@@ -8,5 +8,8 @@
  *
  * <p>An expected error is a {@link dev.shardlog.runtime.Failure}. Any other exception that reaches the loop stops the
  * node.
+ *
+ * <p>The rest is built on those: a {@code Trigger} forms batches, {@code Lanes} and {@code Offload} spread work over
+ * workers, and {@code Wire} encodes messages.
  */
 package dev.shardlog.runtime;

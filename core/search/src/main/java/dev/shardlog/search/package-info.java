@@ -7,7 +7,7 @@
  * statistics if scores need them. {@code Ranking} merges the hits. {@code Refreshes} keeps the positions that every
  * search must reflect.
  *
- * <p>{@link dev.shardlog.search.DocumentClient} gets documents, and finds each write's
+ * <p>{@link dev.shardlog.search.DocumentClient} gets documents, through {@code Gets}, and finds each write's
  * {@link dev.shardlog.search.Outcome}. {@link dev.shardlog.search.IndexClient} creates and deletes indexes and aliases,
  * which the package {@code mapping} keeps.
  */

@@ -13,6 +13,7 @@
  * {@code Snapshots} decides when to upload and what to delete, {@code Upload} does it, and {@code Snapshot} and
  * {@code Manifest} are the stored forms.
  *
- * <p>What Lucene holds is in the package {@code store}, and how it is searched is in {@code query}.
+ * <p>What Lucene holds is in the package {@code store}, and how it is searched is in {@code query}. Beneath the store,
+ * {@code segment} inverts each batch, and {@code files} checks every byte that Lucene reads.
  */
 package dev.shardlog.indexer;

@@ -3,8 +3,8 @@
  *
  * <p>A {@link dev.shardlog.writer.Writer} follows the metadata and keeps an {@code OwnedShard} for each shard that it
  * owns. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code Steering} decides
- * when and where a shard's log is cut, the {@code Linker} commits those cuts, and the {@code TailServer} serves readers
- * from the {@code TailCache}.
+ * when and where a shard's log is cut, a {@code LeadIn} warms the destination first, the {@code Linker} commits those
+ * cuts, and the {@code TailServer} serves readers from the {@code TailCache}.
  *
  * <p>{@code Fallback} judges which backends have stopped answering, and {@code Meters} measures the traffic to each,
  * which the guard of a plan watches.

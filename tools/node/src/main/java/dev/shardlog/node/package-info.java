@@ -6,6 +6,7 @@
  * class in {@code roles} builds each role on it. Nodes have no shutdown path, because they must survive being killed.
  *
  * <p>{@code config} holds the files that describe a node, and creates a cluster's. {@code local} runs a whole cluster
- * on one machine.
+ * on one machine. {@code warmup} runs a node's request paths before it serves, and {@code faults} imitates failures
+ * from inside it.
  */
 package dev.shardlog.node;

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 /**
  * Draws faults, switches and {@link Changes} from the seed, for as long as the load lasts.
  *
- * <p>Faults come in rounds of one to three that overlap, each on another role. It stays within what the cluster is
+ * <p>Faults come in rounds of two to four that overlap, each on another role. It stays within what the cluster is
  * built to survive: a disk is wiped or rolled back only in a round that began with the cluster green, one for each role
  * that keeps three copies.
  */
