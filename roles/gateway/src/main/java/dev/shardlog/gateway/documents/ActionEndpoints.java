@@ -126,7 +126,7 @@ public final class ActionEndpoints {
     }
 
     private List<Ack> acksOf(byte[] body) {
-        JsonNode json = StrictJson.readObject(body, parser -> parser.<JsonNode>readValueAsTree());
+        JsonNode json = StrictJson.readTree(body);
         if (json.size() != 1 || !json.path("acks").isArray() || json.get("acks").size() > Limits.REQUEST_WRITES) {
             throw Failure.invalid("the body must have only 'acks', an array of at most " + Limits.REQUEST_WRITES);
         }

@@ -143,8 +143,8 @@ public final class GetEndpoints {
 
     private static List<Wanted> parse(ApiCall call) {
         SourceFilter source = SourceOptions.of(call.query(), SourceFilter.ALL);
-        JsonNode body = StrictJson.readObject(call.body(), parser -> parser.<JsonNode>readValueAsTree());
-        allow(body, "docs", "ids");
+        JsonNode body = StrictJson.readTree(call.body());
+        JsonBody.allowOnly(body, "docs", "ids");
         List<Wanted> wanted = new ArrayList<>();
         for (Map.Entry<String, JsonNode> list : body.properties()) {
             if (!list.getValue().isArray()) {
@@ -154,7 +154,7 @@ public final class GetEndpoints {
                 JsonNode doc = list.getKey().equals("docs")
                         ? element
                         : StrictJson.MAPPER.createObjectNode().set("_id", element);
-                allow(doc, "_index", "_id", "_source");
+                JsonBody.allowOnly(doc, "_index", "_id", "_source");
                 wanted.add(new Wanted(
                         text(doc, "_index", call.optional("index")),
                         text(doc, "_id", null),
@@ -165,15 +165,6 @@ public final class GetEndpoints {
             throw Action.invalid("_mget takes 1 to " + MAX_IDS + " documents, not " + wanted.size());
         }
         return wanted;
-    }
-
-    private static void allow(JsonNode object, String... fields) {
-        object.propertyNames().stream()
-                .filter(name -> !List.of(fields).contains(name))
-                .findFirst()
-                .ifPresent(name -> {
-                    throw JsonBody.unknownField(name, fields);
-                });
     }
 
     private static String text(JsonNode doc, String field, @Nullable String otherwise) {

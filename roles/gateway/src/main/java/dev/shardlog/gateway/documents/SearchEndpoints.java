@@ -27,7 +27,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 
 /** {@code _search}, {@code _count} and {@code _msearch}. */
@@ -58,15 +57,11 @@ public final class SearchEndpoints {
     }
 
     private CompletableFuture<Reply> search(ApiCall call) {
-        return searching
-                .search(call.indexes(), new SearchParameters(call.query()), call.body())
-                .thenApply(reply -> Replies.json(reply.status(), reply.json()));
+        return Replies.of(searching.search(call.indexes(), new SearchParameters(call.query()), call.body()));
     }
 
     private CompletableFuture<Reply> count(ApiCall call) {
-        return searching
-                .count(call.indexes(), new SearchParameters(call.query()), call.body())
-                .thenApply(reply -> Replies.json(reply.status(), reply.json()));
+        return Replies.of(searching.count(call.indexes(), new SearchParameters(call.query()), call.body()));
     }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
@@ -107,7 +102,7 @@ public final class SearchEndpoints {
         Map<String, String> parameters = new TreeMap<>(call.query());
         JsonNode json = new String(header, UTF_8).isBlank()
                 ? StrictJson.MAPPER.createObjectNode()
-                : StrictJson.readObject(header, JsonParser::readValueAsTree);
+                : StrictJson.readTree(header);
         for (Map.Entry<String, JsonNode> member : json.properties()) {
             List<JsonNode> values = member.getValue().isArray()
                     ? member.getValue().valueStream().toList()

@@ -21,13 +21,18 @@ public final class JsonBody {
             throw new Failure(
                     Failure.Kind.TOO_LARGE, "the body has " + json.length + " bytes; the limit here is " + MAX_BYTES);
         }
-        JsonNode object = StrictJson.readObject(json, parser -> parser.<JsonNode>readValueAsTree());
+        JsonNode object = StrictJson.readTree(json);
         JsonBody body = new JsonBody(object);
         body.allowOnly(fields);
         return body;
     }
 
     public void allowOnly(String... fields) {
+        allowOnly(object, fields);
+    }
+
+    /** Refuses an object that has any field but these. */
+    public static void allowOnly(JsonNode object, String... fields) {
         for (String name : object.propertyNames()) {
             if (!List.of(fields).contains(name)) {
                 throw unknownField(name, fields);

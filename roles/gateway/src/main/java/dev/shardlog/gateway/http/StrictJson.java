@@ -15,6 +15,7 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** JSON as the API takes it: well-formed UTF-8, one value, and no name twice in an object. */
@@ -31,6 +32,11 @@ public final class StrictJson {
     public static <T> T readObject(byte[] json, Function<JsonParser, T> reader) {
         checkUtf8(json);
         return readUtf8Object(json, 0, json.length, reader);
+    }
+
+    /** The whole of one object. */
+    public static JsonNode readTree(byte[] json) {
+        return readObject(json, JsonParser::readValueAsTree);
     }
 
     /** Like {@link #readObject}, for part of some bytes that have passed {@link #checkUtf8}. */
