@@ -97,7 +97,7 @@ public final class Membership implements Presence {
     private void beat() {
         Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
         if (listed) {
-            loop.after(metadata.heartbeat(incarnation(), condition), again);
+            loop.after(metadata.heartbeat(name(), incarnation(), condition), again);
         } else {
             again.run();
         }

@@ -190,9 +190,9 @@ public final class MetadataClient implements Metadata {
         });
     }
 
-    CompletableFuture<ClusterState> heartbeat(long incarnation, Condition condition) {
+    CompletableFuture<ClusterState> heartbeat(String node, long incarnation, Condition condition) {
         long since = since();
-        return leader.call(new NodeHeartbeat(name, incarnation, condition, since))
+        return leader.call(new NodeHeartbeat(node, incarnation, condition, since))
                 .thenCompose(delta -> {
                     // A long fetch must not hold up the next heartbeat.
                     loop.detach(reach(delta, since));
