@@ -1,5 +1,6 @@
 package dev.shardlog.client.api;
 
+import dev.shardlog.protocol.ShardSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,11 @@ public record PlanList(long orderVersion, List<PlanView> plans) {
             String replaced) {
         public boolean isActive() {
             return state.equals("running") || state.equals("paused");
+        }
+
+        /** Every shard that its order named, in a cluster of {@code count}. */
+        public List<Integer> named(int count) {
+            return ShardSet.parse(String.join(",", from.values()), count);
         }
     }
 

@@ -42,11 +42,6 @@ public final class Page {
         return requireNonNull(segment);
     }
 
-    /** The size of the page as it is stored. */
-    public long bytes() {
-        return batches.stream().mapToLong(batch -> batch.block().size()).sum();
-    }
-
     /** Those of the first {@code count} writes. */
     public long[] timestamps(int count) {
         long[] timestamps = new long[count];

@@ -20,9 +20,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "add",
         description = "Add a node: start one in a local cluster, or write the folder of one for another machine.")
-@SuppressWarnings("NullAway.Init")
-public // picocli sets what is required.
-final class AddCommand extends Action {
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+public final class AddCommand extends Action {
     static final class Remote {
         @Option(
                 names = "--like",

@@ -13,9 +13,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "certs", description = "Make a node's key and certificate, signed by the cluster's authority.")
-@SuppressWarnings("NullAway.Init")
-public // picocli sets what is required.
-final class CertsCommand extends Action {
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+public final class CertsCommand extends Action {
     @Parameters(paramLabel = "HOST", arity = "1..*", description = "Each name or IP address that reaches the node.")
     private List<String> hosts;
 

@@ -16,9 +16,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Create a cluster for several machines: one folder for each node.")
-@SuppressWarnings("NullAway.Init")
-public // picocli sets what is required.
-final class InitCommand extends Action {
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+public final class InitCommand extends Action {
     @Parameters(paramLabel = "FILE", description = "A YAML description of the hosts and their roles.")
     private Path description;
 

@@ -10,9 +10,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "run", description = "Run one node in the foreground.")
-@SuppressWarnings("NullAway.Init")
-public // picocli sets what is required.
-final class RunCommand extends Action {
+@SuppressWarnings("NullAway.Init") // picocli sets what is required.
+public final class RunCommand extends Action {
     @Parameters(
             paramLabel = "ROLE",
             arity = "0..1",

@@ -41,8 +41,7 @@ public abstract class SteerCommand extends Action {
         }
 
         private static List<Integer> shardsOf(PlanView plan, int count) {
-            Set<Integer> shards =
-                    new TreeSet<>(ShardSet.parse(String.join(",", plan.from().values()), count));
+            Set<Integer> shards = new TreeSet<>(plan.named(count));
             if (!plan.replaced().isEmpty()) {
                 ShardSet.parse(plan.replaced(), count).forEach(shards::remove);
             }

@@ -101,7 +101,7 @@ public final class SwitchCommand extends Action {
         return plan.isActive()
                 && plan.to().equals(to)
                 && plan.shards() == chosen.size()
-                && ShardSet.parse(String.join(",", plan.from().values()), count).equals(chosen)
+                && plan.named(count).equals(chosen)
                 && plan.pace()
                         .equals(new SwitchOrder.Pace(
                                 pace.canary(),

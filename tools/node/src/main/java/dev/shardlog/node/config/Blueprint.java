@@ -207,7 +207,7 @@ public final class Blueprint {
                 SECRETS_FILE,
                 options.tls() ? TlsFiles.ISSUED : null,
                 addresses(Role.METADATA),
-                NodeConfig.servesBackend(role) ? (role == Role.BROKER ? BROKERS : OBJECTS) : null,
+                NodeConfig.servesBackend(role) ? NodeConfig.usualBackend(role) : null,
                 bucket,
                 store ? addresses(role) : null,
                 store ? options.objectLatency() : null,

@@ -56,9 +56,7 @@ public record Newcomer(
             tree.put("http_port", port + 1);
         }
         if (NodeConfig.servesBackend(role)) {
-            tree.put(
-                    "backend",
-                    backend != null ? backend : role == Role.BROKER ? ClusterOptions.BROKERS : ClusterOptions.OBJECTS);
+            tree.put("backend", backend != null ? backend : NodeConfig.usualBackend(role));
         }
         if (bucket != null) {
             tree.set("bucket", YamlFiles.YAML.valueToTree(bucket.place()));

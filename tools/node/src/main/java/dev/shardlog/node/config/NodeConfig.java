@@ -100,12 +100,11 @@ public record NodeConfig(
     }
 
     public NodeConfig {
-        check(cluster.matches("[a-z0-9-]{1,64}"), "cluster", "must be up to 64 small letters, digits and dashes");
-        check(name.matches("[a-z0-9-]{1,64}"), "name", "must be up to 64 small letters, digits and dashes");
-        check(
-                backend == null || backend.matches("[a-z0-9-]{1,64}"),
-                "backend",
-                "must be up to 64 small letters, digits and dashes");
+        checkName("cluster", cluster);
+        checkName("name", name);
+        if (backend != null) {
+            checkName("backend", backend);
+        }
         check(!host.isBlank(), "host", "is empty");
         String listensOn = requireNonNullElse(bind, host);
         check(tls != null || isLoopback(listensOn), "tls", "is needed to listen on " + listensOn + ", beyond loopback");
@@ -162,6 +161,15 @@ public record NodeConfig(
 
     static boolean servesBackend(Role role) {
         return role == Role.BROKER || role == Role.OBJECT_LOG;
+    }
+
+    /** The backend that a new cluster has for a role that {@link #servesBackend}. */
+    static String usualBackend(Role role) {
+        return role == Role.BROKER ? ClusterOptions.BROKERS : ClusterOptions.OBJECTS;
+    }
+
+    private static void checkName(String key, String name) {
+        check(name.matches("[a-z0-9-]{1,64}"), key, "must be up to 64 small letters, digits and dashes");
     }
 
     static boolean isPort(int port) {
