@@ -1,8 +1,8 @@
 package dev.shardlog.indexer.segment;
 
+import dev.shardlog.runtime.Bytes;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefComparator;
@@ -61,7 +61,7 @@ final class TermTable {
             return StringHelper.murmurhash3_x86_32(bytes, offset, length, StringHelper.GOOD_FAST_HASH_SEED);
         }
         if (length > 0 && offset + Long.BYTES <= bytes.length) {
-            return (long) BitUtil.VH_BE_LONG.get(bytes, offset) >>> (Byte.SIZE * (Long.BYTES - length));
+            return Bytes.getLong(bytes, offset) >>> (Byte.SIZE * (Long.BYTES - length));
         }
         long print = 0;
         for (int i = 0; i < length; i++) {
