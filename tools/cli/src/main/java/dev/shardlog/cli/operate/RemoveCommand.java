@@ -3,9 +3,11 @@ package dev.shardlog.cli.operate;
 import dev.shardlog.cli.common.Action;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Status;
 import dev.shardlog.node.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -25,15 +27,7 @@ public final class RemoveCommand extends Action {
     protected void run(PrintWriter out) throws IOException, InterruptedException {
         try (HttpApi api = cluster.connect()) {
             HttpApi.await(api.removeNode(node));
-            Watch.follow(
-                    out,
-                    api::status,
-                    status -> status.confirmed()
-                                    && status.nodes().stream()
-                                            .noneMatch(view -> view.name().equals(node))
-                            ? ""
-                            : node + " is leaving; "
-                                    + String.join("; ", status.health().reasons()));
+            Watch.follow(out, api::status, this::remaining);
         }
         if (cluster.isRemote()) {
             out.println(node + " has left. Turn it off once the cluster is green.");
@@ -41,5 +35,14 @@ public final class RemoveCommand extends Action {
             LocalCluster.open(cluster.dir, LocalCluster.Lifetime.UNTIL_DOWN).forget(node);
             out.println(node + " has left, and is stopped.");
         }
+    }
+
+    private String remaining(Status status) {
+        if (status.confirmed()
+                && status.nodes().stream().noneMatch(view -> view.name().equals(node))) {
+            return "";
+        }
+        List<String> reasons = status.health().reasons();
+        return node + " is leaving" + (reasons.isEmpty() ? "" : "; " + String.join("; ", reasons));
     }
 }
