@@ -74,9 +74,10 @@ final class Changes {
             return Optional.empty();
         }
         double startS = stage.clock().nowS();
-        boolean left;
-        while (!(left = hasLeft(node)) && stage.clock().nowS() - startS < LEAVE_LIMIT_S) {
+        boolean left = hasLeft(node);
+        while (!left && stage.clock().nowS() - startS < LEAVE_LIMIT_S) {
             Thread.sleep(POLL);
+            left = hasLeft(node);
         }
         stage.verdict().check(Promise.THE_CLUSTER_HEALS, left, () -> node.name() + " has not left");
         if (!left) {
