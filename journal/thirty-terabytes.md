@@ -50,4 +50,14 @@ is larger than the disk's reserve, so the first version could not free part of o
 The metadata was never near 100 MB, and packs already took three requests. `GET /_log/backends` walks every segment, and answers in 16 to 25 ms.
 `isInUse`, the drainer and the trim make the same walk or less, on the coordinator, and a drained copy's fate walks one chain. Those were not timed.
 
-The bundled object store starts in time proportional to its objects, and misses the target. It would need an index on disk.
+## The bundled store's restart
+
+A start read every header, kept every chunk's checksum in memory, and then fetched every entry of every peer. These times are for 1.2 million objects.
+
+| Change | Until green |
+|---|---|
+| An inventory of sheets, digests in place of pages that agree, checksums read with the object (f99e546) | 15 s, on an overloaded machine |
+| No `stat` of each file when listing the folder (b59e30a) | 7.8 to 8.3 s; 10.8 to 13.5 s with only the quick compiler and the serial collector |
+
+One file with the whole index was set aside: it must be rewritten whole, or needs a log of its own. Sheets are written once, and may be
+lost. Digests by a hash of the key were set aside too, since deletes would then touch every bucket, where they touch few ranges of keys.

@@ -11,3 +11,4 @@
 | Some shards on objects stalled for 15 s or more after a zone came back. Its writers got healthy services fenced, and refused writers resent their whole backlog ([both](object-log.md)). The fences were reproduced and the stall was not, so the link is inferred. A full-size run after the first fix had neither | The full-size cluster | `PlacementTest.aNodeThatIsCutOffFromALiveServiceDoesNotGetItFenced` |
 | Overloaded brokers were judged silent, and shards fell back to a backend that can take far less. A shard heard nothing while it queued, and parcels that only queued were sent again. [Silence is now the servers'](../fallback.md#what-counts-as-silence) | A ramp past the network's limit, on 5 writers | `FallbackTest.brokersThatAreOverloadedAreNotLeftAndGetNothingTwice` |
 | A takeover under seals held for 3 s cost two seals and the timeouts before them, 9.8 s in simulation. Held links cost 5 s, because a writer made one commit at a time | Two writers cut off at full size | `TakeoverTest` |
+| `bench-merge` ran out of heap on eight parts of 240 s | The full-size scenario | None; the launcher now gives it a larger heap |
