@@ -34,10 +34,10 @@ a text is ASCII if its UTF-8 is as long as it is. A lone surrogate encodes as `?
 | A lookup searched each segment's terms in turn | 9% (updates) | A Bloom filter for each segment | 3% |
 | Three parsers for each partial update | 36% of all garbage (updates) | A scan for the spans of JSON that is known to be valid | One parser |
 | Sources written 8 KiB at a time | 6% (whole database) | 128 KiB (562c05a) | 3% |
+| A refresh created about 20 files, and `addIndexes` one more for each segment with new deletions | 32% on the index lanes (5,000 updates a second) | Small files stay in memory until a commit | 11% |
 | ZGC ran without a break to stay under 1.9 GB | 14% (updates) | Aim for two thirds of the heap, unless memory is reserved (f319b85) | 8%; no gain in a bulk load |
 
 On 8 cores shared with the client, the race went from 10,200 to 17,100 loaded documents for each core-second, and from 15,200 to 29,900 updates
 (single runs: a06c48f with 3 million documents, and f319b85's settings with 4 million).
 
 **What is left.** Merges are 13 to 20%. In a bulk load the collector still takes 15%, marking some eight objects for each changed document.
-A refresh creates about 20 files, which matters most under a light load.

@@ -87,6 +87,7 @@ final class Download {
             if (output.getFilePointer() == file.length()) {
                 out = null;
                 output.close();
+                folder.sync(List.of(file.name()));
                 if (!IndexFiles.holds(folder, file)) {
                     throw Snapshot.unusable(file.name() + " of snapshot " + entry.upload() + " fails its checksum");
                 }

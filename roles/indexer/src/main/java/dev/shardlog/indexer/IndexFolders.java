@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.files.DeferringFolder;
 import dev.shardlog.indexer.files.DiskFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,6 @@ public interface IndexFolders {
 
     /** Real folders. */
     static IndexFolders under(Path root) {
-        return partition -> new DiskFolder(root.resolve("partition-" + partition));
+        return partition -> new DeferringFolder(new DiskFolder(root.resolve("partition-" + partition)));
     }
 }

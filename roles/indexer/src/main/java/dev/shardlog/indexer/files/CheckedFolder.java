@@ -102,11 +102,7 @@ public final class CheckedFolder extends FilterDirectory {
 
     private IndexOutput summing(IndexOutput disk) {
         BlockSums.Builder sums = new BlockSums.Builder();
-        OutputStream stream = new OutputStream() {
-            @Override
-            public void write(int value) throws IOException {
-                write(new byte[] {(byte) value}, 0, 1);
-            }
+        OutputStream stream = new PieceStream() {
 
             @Override
             public void write(byte[] bytes, int offset, int count) throws IOException {

@@ -4,5 +4,8 @@
  * <p>{@link dev.shardlog.indexer.files.CheckedFolder} is the directory that Lucene sees. It has a checksum for every
  * block of every file, in memory, so the files themselves are plain Lucene files. A read copies whole blocks to the
  * heap and checks the copy. The {@link dev.shardlog.indexer.files.PageCache} keeps some of the copies.
+ *
+ * <p>Beneath it, a {@link dev.shardlog.indexer.files.DeferringFolder} keeps small files from the
+ * {@link dev.shardlog.indexer.files.DiskFolder} until they are committed.
  */
 package dev.shardlog.indexer.files;
