@@ -40,8 +40,7 @@ final class Sockets {
             PooledByteBufAllocator.defaultNormalCacheSize(),
             false);
 
-    private static final boolean EPOLL = Epoll.isAvailable() && !Boolean.getBoolean("uring");
-    private static final boolean URING = Boolean.getBoolean("uring");
+    private static final boolean EPOLL = Epoll.isAvailable();
     private static final int CONNECT_TIMEOUT_MS = 1000;
 
     /** TCP backs off for minutes when packets vanish. A new connection notices a healed network within a second. */
@@ -50,7 +49,7 @@ final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory ioHandler() {
-        return URING ? io.netty.channel.uring.IoUringIoHandler.newFactory() : EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /** Blocks until the port is bound, so it must not be called on the loop. */
@@ -61,7 +60,7 @@ final class Sockets {
             Supplier<List<ChannelHandler>> handlers) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
-                .channelFactory(() -> URING ? new io.netty.channel.uring.IoUringServerSocketChannel() : EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
+                .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(pipeline(tls, handlers))
                 .bind(new InetSocketAddress(address.host(), address.port()))
@@ -77,7 +76,7 @@ final class Sockets {
             EventLoop loop, InetSocketAddress to, Supplier<List<ChannelHandler>> tls, ChannelHandler handler) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
-                .channelFactory(() -> URING ? new io.netty.channel.uring.IoUringSocketChannel() : EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
+                .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(pipeline(tls, () -> List.of(handler)));
         if (EPOLL) {

@@ -27,7 +27,7 @@ final class Regrouper {
     private static final int STEP_BYTES = 16 << 20;
 
     /** How many times as long as a step took it then rests, which leaves the disk to appends when it is busy. */
-    private static final int REST_FACTOR = Boolean.getBoolean("secondCopy") ? 0 : 2;
+    private static final int REST_FACTOR = 2;
 
     /**
      * Dead blocks may take one part in this many of the files before any is rewritten for them. The oldest files of a

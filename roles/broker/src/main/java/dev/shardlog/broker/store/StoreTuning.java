@@ -37,7 +37,7 @@ public record StoreTuning(
             256 << 20,
             Duration.ofMillis(1),
             Duration.ofSeconds(5),
-            Boolean.getBoolean("secondCopy") ? Duration.ZERO : Duration.ofMinutes(2),
+            Duration.ofMinutes(2),
             8 << 20);
 
     /** Rolls, recycles and regroups files within a short simulation. */
