@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.search.SearchParameters;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,32 @@ class ScoringTest {
 
         String search = "{\"size\": 300, \"query\": " + query.replace('\'', '"') + "}";
         assertThat(scores(many.search("shop", search))).isNotEmpty().isEqualTo(scores(one.search("shop", search)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'match': {'title': 'oak'}}", "{'term': {'wood': 'oak'}}"})
+    void deletionsFromAnotherIndexInTheSameSegmentChangeNoScore(String query) {
+        Rig rig = new Rig(1, 1, 1);
+        rig.tuning = new IndexerTuning(Duration.ofMinutes(1), 64 << 20, 1 << 20, 2, 1 << 20);
+        rig.startAll().create("shop", "{\"wood\": {\"type\": \"keyword\", \"doc_values\": false}}");
+        for (int n = 0; n < 6000; n++) {
+            rig.append(Write.upsert(
+                    "shop",
+                    "" + n,
+                    "{\"title\": \"%s\", \"wood\": \"%s\"}"
+                            .formatted(n % 2 == 0 ? "oak" : "ash", n % 10 == 0 ? "oak" : "ash")));
+            rig.append(Write.upsert("other", "" + n, "{}"));
+        }
+        rig.world.runFor(Duration.ofSeconds(30));
+        rig.refresh("shop");
+        String search = "{\"query\": " + query.replace('\'', '"') + "}";
+        Map<String, Float> before = scores(rig.search("shop", search));
+
+        IntStream.range(0, 3000).forEach(n -> rig.append(Write.delete("other", "" + n)));
+        rig.world.runFor(Duration.ofSeconds(10));
+        rig.refresh("other");
+
+        assertThat(scores(rig.search("shop", search))).isNotEmpty().isEqualTo(before);
     }
 
     private static String product(RandomGenerator random, int n) {

@@ -253,8 +253,10 @@ final class Aggregator {
 
         /** The usual facet. Each segment counts by its own numbers for the terms, and only the sums meet. */
         private void count(Aggregation.Terms terms, DocIdSet docs, Function<Key, Tally> tally) throws IOException {
+            // A small bucket must not pay for a large table.
+            long mostTerms = 8 * docs.iterator().cost();
             forEachSegment(terms.column(), terms.missing(), docs, true, (values, each, segment) -> {
-                if (!values.remembersEveryTerm()) {
+                if (!values.remembersEveryTerm() || values.termCount() > mostTerms) {
                     synchronized (this) {
                         read(
                                 values,

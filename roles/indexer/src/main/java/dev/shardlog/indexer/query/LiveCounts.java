@@ -1,5 +1,6 @@
 package dev.shardlog.indexer.query;
 
+import dev.shardlog.indexer.store.Schema;
 import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
 import java.util.Collections;
@@ -31,17 +32,20 @@ final class LiveCounts {
     private final Map<IndexReader.CacheKey, Map<String, Statistics.Size>> sizes =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    static long frequency(IndexReader reader, Term term) throws IOException {
+    long frequency(IndexReader reader, Term term) throws IOException {
         double frequency = 0;
         for (LeafReaderContext leaf : reader.leaves()) {
             LeafReader segment = leaf.reader();
-            TermsEnum terms = Terms.getTerms(segment, term.field()).iterator();
+            Terms field = Terms.getTerms(segment, term.field());
+            TermsEnum terms = field.iterator();
             if (!terms.seekExact(term.bytes())) {
                 continue;
             }
             Bits live = segment.getLiveDocs();
             if (live == null || terms.docFreq() > EXACT_UP_TO) {
-                frequency += terms.docFreq() * ((double) segment.numDocs() / segment.maxDoc());
+                // The share is the field's, since the segment also holds other indexes.
+                frequency += terms.docFreq()
+                        * ((double) size(segment, term.field(), field).documents() / field.getDocCount());
                 continue;
             }
             PostingsEnum docs = terms.postings(null, PostingsEnum.NONE);
@@ -81,6 +85,7 @@ final class LiveCounts {
     private static Statistics.Size measure(LeafReader segment, String field, Terms terms) throws IOException {
         NumericDocValues norms = segment.getNormValues(field);
         SortedSetDocValues column = segment.getSortedSetDocValues(field);
+        PostingsEnum ofIndex = segment.postings(new Term(Schema.INDEX, Schema.indexOf(field)), PostingsEnum.NONE);
         Bits live = segment.getLiveDocs();
         Statistics.Size all = new Statistics.Size(0, 0);
         Statistics.Size alive = all;
@@ -91,6 +96,8 @@ final class LiveCounts {
                 words = norms.advanceExact(doc) ? SmallFloat.byte4ToInt((byte) norms.longValue()) : 0;
             } else if (column != null) {
                 words = column.advanceExact(doc) ? column.docValueCount() : 0;
+            } else if (ofIndex != null) {
+                words = (ofIndex.docID() < doc ? ofIndex.advance(doc) : ofIndex.docID()) == doc ? 1 : 0;
             }
             Statistics.Size one = new Statistics.Size(Math.min(words, 1), words);
             all = all.plus(one);

@@ -77,7 +77,7 @@ final class Survey implements Vocabulary {
         Map<String, Long> known = found.frequencies().computeIfAbsent(term.field(), field -> new TreeMap<>());
         Long frequency = known.get(term.text());
         if (frequency == null) {
-            frequency = LiveCounts.frequency(reader, term);
+            frequency = counts.frequency(reader, term);
             known.put(term.text(), frequency);
         }
         return frequency;

@@ -38,6 +38,10 @@ public final class Schema {
         return index + '/' + name;
     }
 
+    public static String indexOf(String scoped) {
+        return scoped.substring(0, scoped.indexOf('/'));
+    }
+
     static byte[] encode(Document document) {
         byte[] id = document.id().getBytes(UTF_8);
         byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + id.length + document.source().length)
