@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.runtime.Utf8Order;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -16,25 +17,9 @@ record Entry(String key, long version, int size, int checksum, long modifiedMill
             .thenComparingInt(Entry::checksum)
             .thenComparingLong(Entry::modifiedMillis);
 
-    /** S3 sorts keys by their UTF-8 bytes, which is the order of code points and not of Java's chars. */
-    static final Comparator<String> KEY_ORDER = (left, right) -> {
-        if (hasNoSurrogates(left) && hasNoSurrogates(right)) {
-            return left.compareTo(right);
-        }
-        for (int at = 0; at < Math.min(left.length(), right.length()); at++) {
-            if (left.charAt(at) != right.charAt(at)) {
-                return Integer.compare(left.codePointAt(at), right.codePointAt(at));
-            }
-        }
-        return Integer.compare(left.length(), right.length());
-    };
+    static final Comparator<String> KEY_ORDER = Utf8Order::compare;
 
     private static final int BULK_BYTES = 256 << 10;
-
-    /** This takes constant time for Latin-1 text. */
-    private static boolean hasNoSurrogates(String key) {
-        return key.codePointCount(0, key.length()) == key.length();
-    }
 
     /** Whether an object must keep out of the way of the object log's uploads, for which writes are waiting. */
     static boolean isBulk(String key, int size) {

@@ -1,5 +1,6 @@
 package dev.shardlog.search.query;
 
+import dev.shardlog.runtime.Utf8Order;
 import dev.shardlog.search.values.Values;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,8 @@ public record Key(@Nullable String term, long number) implements Comparable<Key>
 
     @Override
     public int compareTo(Key other) {
-        return term == null || other.term == null ? Long.compare(number, other.number) : compare(term, other.term);
-    }
-
-    static int compare(String one, String other) {
-        for (int i = 0; i < Math.min(one.length(), other.length()); i++) {
-            if (one.charAt(i) != other.charAt(i)) {
-                return Integer.compare(one.codePointAt(i), other.codePointAt(i));
-            }
-        }
-        return Integer.compare(one.length(), other.length());
+        return term == null || other.term == null
+                ? Long.compare(number, other.number)
+                : Utf8Order.compare(term, other.term);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.search.query;
 
+import dev.shardlog.runtime.Utf8Order;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,7 +30,7 @@ public record Statistics(
         @Override
         public int compareTo(Spelling other) {
             int nearer = Float.compare(other.likeness, likeness);
-            return nearer != 0 ? nearer : Key.compare(term, other.term);
+            return nearer != 0 ? nearer : Utf8Order.compare(term, other.term);
         }
     }
 
