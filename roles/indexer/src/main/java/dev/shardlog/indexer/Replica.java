@@ -14,7 +14,6 @@ import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Field;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.lucene.store.AlreadyClosedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +48,7 @@ final class Replica {
     private final Partition partition;
     private final Lanes lanes;
     private final Store store;
+    private final FileGuard guard;
     private final Applier applier;
     private final long bufferBytes;
     private final Ending ending;
@@ -88,6 +87,7 @@ final class Replica {
         this.applier = applier;
         this.bufferBytes = bufferBytes;
         this.ending = ending;
+        this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
         this.applied = store.positions();
         this.searchable = applied;
         this.committed = applied;
@@ -340,50 +340,11 @@ final class Replica {
     }
 
     <T> CompletableFuture<T> run(Worker lane, Callable<T> task) {
-        return guard(lane, List.of(this), task);
+        return FileGuard.run(lane, List.of(guard), task);
     }
 
-    /** Runs a task on these replicas' files. Trouble with the files ends the replicas, not the node. */
-    static <T> CompletableFuture<T> guard(Worker lane, List<Replica> replicas, Callable<T> task) {
-        return lane.run(() -> {
-            T result;
-            try {
-                result = task.call();
-            } catch (IOException | RuntimeException trouble) {
-                replicas.forEach(Replica::requireUndamaged);
-                boolean down = replicas.stream().anyMatch(replica -> replica.store.isDown());
-                boolean ofFiles = trouble instanceof IOException
-                        || trouble instanceof UncheckedIOException
-                        || trouble instanceof AlreadyClosedException
-                        || (trouble instanceof IllegalStateException && down);
-                if (!ofFiles) {
-                    throw trouble;
-                }
-                if (!(down && replicas.size() > 1)) {
-                    replicas.forEach(replica -> replica.endSoon(trouble));
-                }
-                throw unusable(trouble);
-            }
-            // An earlier task's failed read may have left a reader that this one used in a wrong state.
-            replicas.forEach(Replica::requireUndamaged);
-            return result;
-        });
-    }
-
-    private void requireUndamaged() {
-        IOException damage = store.folder().damage();
-        if (damage != null) {
-            endSoon(damage);
-            throw unusable(damage);
-        }
-    }
-
-    private void endSoon(Exception trouble) {
-        loop.execute(() -> end(trouble.toString(), false));
-    }
-
-    private static Failure unusable(Exception trouble) {
-        return Failure.retryable("the index files are unusable: " + trouble);
+    FileGuard guard() {
+        return guard;
     }
 
     private interface Action {

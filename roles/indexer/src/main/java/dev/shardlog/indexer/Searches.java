@@ -51,7 +51,7 @@ final class Searches {
 
     private <T> CompletableFuture<T> run(List<Replica> replicas, Job<T> job) {
         List<Store> stores = replicas.stream().map(Replica::store).toList();
-        return Replica.guard(lanes, replicas, () -> runOn(stores, job));
+        return FileGuard.run(lanes, replicas.stream().map(Replica::guard).toList(), () -> runOn(stores, job));
     }
 
     private static <T> T runOn(List<Store> stores, Job<T> job) throws IOException {

@@ -11,7 +11,7 @@
  *
  * <p>What a write does is decided by {@code Effects}, and depends neither on time nor on when a refresh happens.
  * {@code Snapshots} decides when to upload and what to delete, {@code Upload} does it, and {@code Snapshot} and
- * {@code Manifest} are the stored forms.
+ * {@code Manifest} are the stored forms. A {@code FileGuard} ends a replica whose files are damaged.
  *
  * <p>What Lucene holds is in the package {@code store}, and how it is searched is in {@code query}. Beneath the store,
  * {@code segment} inverts each batch, and {@code files} checks every byte that Lucene reads.
