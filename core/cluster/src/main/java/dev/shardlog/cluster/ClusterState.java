@@ -145,6 +145,12 @@ public record ClusterState(
         return values.subMap(prefix, true, prefix + Character.MAX_VALUE, false);
     }
 
+    /** The version of a value, as {@link Command.Put} expects it: 0 if the value is absent. */
+    public long versionOf(String key) {
+        Stored stored = values.get(key);
+        return stored == null ? 0 : stored.version();
+    }
+
     /** The first position of a shard that some consumer still needs. */
     public long needed(int shard) {
         long needed = Long.MAX_VALUE;

@@ -339,11 +339,15 @@ public sealed interface Command {
      * @param expected the version that each of these keys must have; 0 for absent
      */
     record Put(Map<String, Long> expected, Map<String, byte[]> writes, List<String> removals) implements Command {
+        /** Writes one value, unless it has changed since {@code seen}. */
+        public static Put replacing(ClusterState seen, String key, byte[] bytes) {
+            return new Put(Map.of(key, seen.versionOf(key)), Map.of(key, bytes), List.of());
+        }
+
         @Override
         public void applyTo(Draft draft) {
             new TreeMap<>(expected).forEach((key, version) -> {
-                Stored stored = draft.before.values().get(key);
-                if ((stored == null ? 0 : stored.version()) != version) {
+                if (draft.before.versionOf(key) != version) {
                     throw Failure.conflict("'" + key + "' has changed");
                 }
             });

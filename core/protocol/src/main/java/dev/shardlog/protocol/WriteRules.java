@@ -29,6 +29,14 @@ public final class WriteRules {
 
     private WriteRules() {}
 
+    /** For a parser that has read this many writes of a request, and finds another. */
+    public static void checkRoomForMore(int writes) {
+        if (writes == Limits.REQUEST_WRITES) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE, "a request has over " + Limits.REQUEST_WRITES + " writes, the limit");
+        }
+    }
+
     /** Checks the writes of one request. */
     public static void check(List<Write> writes) {
         if (writes.size() > Limits.REQUEST_WRITES) {

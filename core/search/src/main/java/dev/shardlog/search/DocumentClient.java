@@ -3,7 +3,6 @@ package dev.shardlog.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -84,9 +83,7 @@ public final class DocumentClient {
 
     /** Completes once every write acknowledged before the call has been applied somewhere. */
     CompletableFuture<Done> awaitApplied() {
-        return access.tailsOf(access.metadata.state().shards().stream()
-                        .map(Shard::number)
-                        .toList())
+        return access.tailsOf(access.metadata.state().shardNumbers())
                 .thenCompose(tails -> outcomes.awaitApplied(new TreeMap<>(tails)
                         .entrySet().stream()
                                 .filter(tail -> tail.getValue() > 0)

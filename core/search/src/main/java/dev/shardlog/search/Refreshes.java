@@ -8,7 +8,6 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.runtime.Wire;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -37,11 +36,7 @@ final class Refreshes {
                     if (Arrays.equals(floors, raised)) {
                         return completedFuture(state);
                     }
-                    Stored stored = state.values().get(KEY);
-                    return metadata.commit(new Command.Put(
-                            Map.of(KEY, stored == null ? 0 : stored.version()),
-                            Map.of(KEY, Wire.encode(raised)),
-                            List.of()));
+                    return metadata.commit(Command.Put.replacing(state, KEY, Wire.encode(raised)));
                 })
                 .exceptionally(Access::retryConflict);
     }

@@ -19,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The way to the indexers. It lives on a loop, and its calls never throw. They fail in a passing way when some shard cannot be covered. */
 public final class SearchClient {
     private final Access access;
-    private final Replicas getters;
+    private final Replicas indexers;
     private final Scatter scatter;
     private final Searching searching;
     private final DocumentClient documents;
@@ -31,7 +31,7 @@ public final class SearchClient {
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.access = new Access(loop, metadata, tails);
-        this.getters = new Replicas(loop, network, metadata);
+        this.indexers = new Replicas(loop, network, metadata);
         this.scatter = new Scatter(loop, network, metadata);
         this.searching = new Searching(access, scatter);
         this.documents = new DocumentClient(access, network);
@@ -90,7 +90,7 @@ public final class SearchClient {
 
     private <R> CompletableFuture<List<R>> askAll(List<String> replicas, Request<R> request) {
         return Futures.all(
-                replicas.stream().map(name -> getters.call(name, request)).toList());
+                replicas.stream().map(name -> indexers.call(name, request)).toList());
     }
 
     static ObjectNode putShards(ObjectNode json, ClusterState state) {

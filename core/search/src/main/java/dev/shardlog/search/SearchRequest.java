@@ -142,7 +142,7 @@ record SearchRequest(
             json.put("_version", document.version());
         }
         if (withSeqNo) {
-            json.put("_seq_no", document.seqNo()).put("_primary_term", 1);
+            json.put("_seq_no", document.seqNo()).put("_primary_term", Conditions.PRIMARY_TERM);
         }
         json.put("_score", search.scored() ? Float.valueOf(hit.score()) : null);
         if (search.source() != null) {

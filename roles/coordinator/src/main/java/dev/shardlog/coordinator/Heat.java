@@ -70,11 +70,9 @@ final class Heat {
         int[] known = weights(state);
         int[] next = new int[known.length];
         Arrays.setAll(next, shard -> weigh(shard, known[shard]));
-        Stored stored = state.values().get(KEY);
         return Arrays.equals(known, next)
                 ? Optional.empty()
-                : Optional.of(new Command.Put(
-                        Map.of(KEY, stored == null ? 0 : stored.version()), Map.of(KEY, Wire.encode(next)), List.of()));
+                : Optional.of(Command.Put.replacing(state, KEY, Wire.encode(next)));
     }
 
     /** A weight changes only once it has been wrong by a factor of two in every one of several periods. */

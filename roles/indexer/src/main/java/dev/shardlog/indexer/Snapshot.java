@@ -45,8 +45,7 @@ record Snapshot(String uploader, String manifest, long[] positions, boolean dama
 
     /** 0 if there is none yet. */
     static long versionOf(ClusterState state, Partition partition) {
-        Stored stored = state.values().get(keyOf(partition));
-        return stored == null ? 0 : stored.version();
+        return state.versionOf(keyOf(partition));
     }
 
     /** Every object of an upload that means to replace this version has a key that starts so. Keys sort by version. */

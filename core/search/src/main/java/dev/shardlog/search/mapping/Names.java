@@ -115,8 +115,7 @@ public final class Names {
     }
 
     static void takeTurn(ClusterState state, Map<String, Long> expected, Map<String, byte[]> writes) {
-        Stored turn = state.values().get(TURN);
-        expected.put(TURN, turn == null ? 0 : turn.version());
+        expected.put(TURN, state.versionOf(TURN));
         writes.put(TURN, new byte[0]);
     }
 

@@ -1,7 +1,7 @@
 package dev.shardlog.gateway.documents;
 
 import dev.shardlog.gateway.http.StrictJson;
-import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,10 +48,7 @@ final class BulkBody {
             if (lines.isBlank()) {
                 continue;
             }
-            if (actions.size() == Limits.REQUEST_WRITES) {
-                throw new Failure(
-                        Failure.Kind.TOO_LARGE, "a request has over " + Limits.REQUEST_WRITES + " writes, the limit");
-            }
+            WriteRules.checkRoomForMore(actions.size());
             try {
                 actions.add(lines.action(name));
             } catch (Failure refused) {

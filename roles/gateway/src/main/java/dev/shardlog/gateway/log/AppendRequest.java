@@ -2,10 +2,10 @@ package dev.shardlog.gateway.log;
 
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.StrictJson;
-import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,10 +55,7 @@ public record AppendRequest(ProducerId producer, long sequence, List<Write> writ
         }
         List<Write> writes = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            if (writes.size() == Limits.REQUEST_WRITES) {
-                throw new Failure(
-                        Failure.Kind.TOO_LARGE, "a request has over " + Limits.REQUEST_WRITES + " writes, the limit");
-            }
+            WriteRules.checkRoomForMore(writes.size());
             try {
                 writes.add(write(index, body, parser));
             } catch (Failure refused) {
