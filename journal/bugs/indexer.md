@@ -7,3 +7,4 @@
 | A range over terms took a bound of any length | `SearchingTest` |
 | A bit that flipped in a running indexer's Lucene files gave wrong answers, or made a write miss its document, until the scrub reached it | Reading the code; `DamageTest` ([design](../checked-reads.md)) |
 | A commit queued behind a refresh that failed could store the batch's documents with the positions before it, so a restart would apply an `add` twice | Reading what a failed read leaves behind; `StoreTest` |
+| Damage that was met while a partition opened left its writer's lock held, so the replica stayed down until the node restarted | The independent check, flipping bits every 0.7 s; `DamageTest` |

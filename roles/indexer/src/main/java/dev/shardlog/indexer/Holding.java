@@ -137,9 +137,22 @@ final class Holding {
     }
 
     private Opened openStore(CheckedFolder files, ClusterState state) throws IOException {
-        Store store = new Store(
-                files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
-        return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes));
+        Store store = null;
+        try {
+            store = new Store(
+                    files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
+            return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes));
+        } catch (IOException | RuntimeException trouble) {
+            // An open writer would keep its lock, and every later attempt would fail on that.
+            if (store != null) {
+                store.close();
+            }
+            IOException damage = files.damage();
+            if (damage != null) {
+                throw damage;
+            }
+            throw trouble;
+        }
     }
 
     /** Only for the index lane. */

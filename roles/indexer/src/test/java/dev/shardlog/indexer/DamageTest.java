@@ -9,9 +9,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
+import org.apache.lucene.store.FilterIndexInput;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.Lock;
+import org.apache.lucene.store.LockFactory;
+import org.apache.lucene.store.SingleInstanceLockFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -98,6 +107,58 @@ class DamageTest {
             rig.awaitReady();
         }
         rig.assertAgreesWithModel("shop");
+    }
+
+    /** Each start has one read go wrong, a later one each time, until a start needs no more reads than that. */
+    @Test
+    void aReadThatGoesWrongWhileOpeningOnlyDelaysIt() {
+        Rig rig = started(1);
+        AtomicInteger soundReads = new AtomicInteger(-1);
+        for (int bad = 0; soundReads.get() < 0; bad++) {
+            Directory sound =
+                    rig.disks.get("indexer-1").copy(rig.world.random(), 0).open(0);
+            MemoryFolders disk = new MemoryFolders();
+            disk.folders.put(0, misreading(sound, soundReads));
+            soundReads.set(bad);
+            MemoryFolders before = rig.disks.get("indexer-1");
+            rig.restart("indexer-1", disk);
+            rig.awaitReady();
+            rig.disks.put("indexer-1", before);
+        }
+        soundReads.set(-1);
+        rig.assertAgreesWithModel("shop");
+    }
+
+    /** Flips a bit in the read that finds the count at 0. It has a real lock, which a writer left open would keep. */
+    private static Directory misreading(Directory sound, AtomicInteger soundReads) {
+        class Input extends FilterIndexInput {
+            Input(IndexInput in) {
+                super("misread", in);
+            }
+
+            @Override
+            public void readBytes(byte[] into, int offset, int count, boolean buffered) throws IOException {
+                in.readBytes(into, offset, count);
+                into[offset] ^= (byte) (soundReads.getAndDecrement() == 0 ? 1 : 0);
+            }
+
+            @Override
+            public Input clone() {
+                return new Input(in.clone());
+            }
+        }
+        LockFactory locks = new SingleInstanceLockFactory();
+        return new FilterDirectory(sound) {
+            @Override
+            public IndexInput openInput(String name, IOContext context) throws IOException {
+                return new Input(super.openInput(name, context));
+            }
+
+            @Override
+            public Lock obtainLock(String name) throws IOException {
+                return locks.obtainLock(this, name);
+            }
+        };
     }
 
     private static Rig started(long seed) {
