@@ -40,4 +40,14 @@ a text is ASCII if its UTF-8 is as long as it is. A lone surrogate encodes as `?
 On 8 cores shared with the client, the race went from 10,200 to 17,100 loaded documents for each core-second, and from 15,200 to 29,900 updates
 (single runs: a06c48f with 3 million documents, and f319b85's settings with 4 million).
 
+Half of `whole-database.json` (128 shards, two indexers, 50,000 writes and 500 queries a second, no switch) ran on 8 busy cores, old and new in turn. The
+new side also has other changes, such as the warm-up.
+
+| | b1ee728 | 791bb61 |
+|---|---|---|
+| Indexers' cores | 3.96, 3.69 | 2.74, 3.11 |
+| Indexers' memory, GB | 7.7, 8.4 | 5.2, 7.9 |
+
+In the second new run the load average reached 87, the generator ran late, and the indexers, which yield to other processes, fell 23 s behind and failed 18% of queries.
+
 **What is left.** Merges are 13 to 20%. In a bulk load the collector still takes 15%, marking some eight objects for each changed document.

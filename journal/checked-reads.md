@@ -32,6 +32,8 @@ searches fetch no sources.
 
 I expected a mapping underneath to be faster, and it was not. Segments live for seconds, so their page faults and unmapping are the likely reason.
 
+In a profile of real searches, which do fetch sources, checked reads were about a fifth of the search lanes' time. The share of mapped reads there was not measured.
+
 The first version let merges fill the cache with files that they were about to delete, and sized it by the largest heap, not by the heap that ZGC aims for.
 
 ## On real processes
