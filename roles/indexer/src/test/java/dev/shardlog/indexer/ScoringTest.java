@@ -66,11 +66,10 @@ class ScoringTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'match': {'title': 'oak'}}", "{'term': {'wood': 'oak'}}"})
+    @ValueSource(strings = {"{'match': {'title': 'oak'}}", "{'match': {'wood': 'oak'}}"})
     void deletionsFromAnotherIndexInTheSameSegmentChangeNoScore(String query) {
-        Rig rig = new Rig(1, 1, 1);
-        rig.tuning = new IndexerTuning(Duration.ofMinutes(1), 64 << 20, 1 << 20, 2, 1 << 20);
-        rig.startAll().create("shop", "{\"wood\": {\"type\": \"keyword\", \"doc_values\": false}}");
+        Rig rig = oneLargeSegment();
+        rig.create("shop", "{\"wood\": {\"type\": \"keyword\", \"doc_values\": false}}");
         for (int n = 0; n < 6000; n++) {
             rig.append(Write.upsert(
                     "shop",
@@ -89,6 +88,40 @@ class ScoringTest {
         rig.refresh("other");
 
         assertThat(scores(rig.search("shop", search))).isNotEmpty().isEqualTo(before);
+    }
+
+    @Test
+    void aSmallIndexInALargeSegmentIsCountedExactly() {
+        Rig shared = oneLargeSegment();
+        Rig alone = new Rig(1, 1, 1).startAll();
+        RandomGenerator random = new Random(1);
+        List<Write> deletes = new ArrayList<>();
+        for (int n = 0; n < 9000; n++) {
+            shared.append(Write.upsert("other", "" + n, "{}"));
+            if (n % 15 == 0) {
+                Write write = Write.upsert("shop", "" + n, product(random, n));
+                shared.append(write);
+                if (random.nextInt(4) == 0) {
+                    deletes.add(Write.delete("shop", "" + n));
+                } else {
+                    alone.append(write);
+                }
+            }
+        }
+        shared.world.runFor(Duration.ofSeconds(30));
+        shared.refresh("shop");
+        deletes.forEach(shared::append);
+        shared.refresh("shop");
+        alone.refresh("shop");
+
+        String search = "{\"size\": 600, \"query\": {\"match\": {\"title\": \"oak\"}}}";
+        assertThat(scores(shared.search("shop", search))).isNotEmpty().isEqualTo(scores(alone.search("shop", search)));
+    }
+
+    private static Rig oneLargeSegment() {
+        Rig rig = new Rig(1, 1, 1);
+        rig.tuning = new IndexerTuning(Duration.ofMinutes(1), 64 << 20, 1 << 20, 2, 1 << 20);
+        return rig.startAll();
     }
 
     private static String product(RandomGenerator random, int n) {

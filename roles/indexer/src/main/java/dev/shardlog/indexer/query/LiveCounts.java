@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -31,6 +32,25 @@ final class LiveCounts {
     /** By segment, as of some deletions, and field. */
     private final Map<IndexReader.CacheKey, Map<String, Statistics.Size>> sizes =
             Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** By segment and field. Deletions do not change a sample, so a refresh costs only a look at its documents. */
+    private final Map<IndexReader.CacheKey, Map<String, Sample>> samples =
+            Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** An even sample of the documents that have a field, or all of them if they are few, and their words there. */
+    private record Sample(int[] docs, int[] words) {
+        Statistics.Size among(Bits chosen) {
+            long documents = 0;
+            long allWords = 0;
+            for (int i = 0; i < docs.length; i++) {
+                if (words[i] > 0 && chosen.get(docs[i])) {
+                    documents++;
+                    allWords += words[i];
+                }
+            }
+            return new Statistics.Size(documents, allWords);
+        }
+    }
 
     long frequency(IndexReader reader, Term term) throws IOException {
         double frequency = 0;
@@ -81,31 +101,45 @@ final class LiveCounts {
         return size;
     }
 
-    /** Scales Lucene's totals by the live share of an even sample, which is every document of a small segment. */
-    private static Statistics.Size measure(LeafReader segment, String field, Terms terms) throws IOException {
-        NumericDocValues norms = segment.getNormValues(field);
-        SortedSetDocValues column = segment.getSortedSetDocValues(field);
-        PostingsEnum ofIndex = segment.postings(new Term(Schema.INDEX, Schema.indexOf(field)), PostingsEnum.NONE);
-        Bits live = segment.getLiveDocs();
-        Statistics.Size all = new Statistics.Size(0, 0);
-        Statistics.Size alive = all;
-        for (int doc = 0; doc < segment.maxDoc(); doc += Math.ceilDiv(segment.maxDoc(), EXACT_UP_TO)) {
-            int words = 1;
-            if (norms != null) {
-                // A norm holds the length of a text, exactly up to 40 words and rounded past that.
-                words = norms.advanceExact(doc) ? SmallFloat.byte4ToInt((byte) norms.longValue()) : 0;
-            } else if (column != null) {
-                words = column.advanceExact(doc) ? column.docValueCount() : 0;
-            } else if (ofIndex != null) {
-                words = (ofIndex.docID() < doc ? ofIndex.advance(doc) : ofIndex.docID()) == doc ? 1 : 0;
-            }
-            Statistics.Size one = new Statistics.Size(Math.min(words, 1), words);
-            all = all.plus(one);
-            alive = live.get(doc) ? alive.plus(one) : alive;
+    /** Scales Lucene's totals by the live share of the sample. */
+    private Statistics.Size measure(LeafReader segment, String field, Terms terms) throws IOException {
+        Map<String, Sample> known =
+                samples.computeIfAbsent(segment.getCoreCacheHelper().getKey(), key -> new ConcurrentHashMap<>());
+        Sample sample = known.get(field);
+        if (sample == null) {
+            sample = sample(segment, field);
+            known.put(field, sample);
         }
+        Statistics.Size all = sample.among(new Bits.MatchAllBits(segment.maxDoc()));
+        Statistics.Size alive = sample.among(segment.getLiveDocs());
         return new Statistics.Size(
                 scale(terms.getDocCount(), alive.documents(), all.documents()),
                 scale(terms.getSumTotalTermFreq(), alive.words(), all.words()));
+    }
+
+    private static Sample sample(LeafReader segment, String field) throws IOException {
+        NumericDocValues norms = segment.getNormValues(field);
+        SortedSetDocValues column = segment.getSortedSetDocValues(field);
+        // A keyword with no column does not tell which documents have it, so those of its index stand in.
+        DocIdSetIterator docs = norms != null
+                ? norms
+                : column != null
+                        ? column
+                        : segment.postings(new Term(Schema.INDEX, Schema.indexOf(field)), PostingsEnum.NONE);
+        long stride = Math.max(1, Math.ceilDiv(docs.cost(), EXACT_UP_TO));
+        IntStream.Builder sampled = IntStream.builder();
+        IntStream.Builder words = IntStream.builder();
+        for (long seen = 0; docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
+            if (seen % stride == 0) {
+                sampled.add(docs.docID());
+                // A norm holds the length of a text, exactly up to 40 words and rounded past that.
+                words.add(
+                        norms != null
+                                ? SmallFloat.byte4ToInt((byte) norms.longValue())
+                                : column != null ? column.docValueCount() : 1);
+            }
+        }
+        return new Sample(sampled.build().toArray(), words.build().toArray());
     }
 
     private static long scale(long total, long alive, long all) {

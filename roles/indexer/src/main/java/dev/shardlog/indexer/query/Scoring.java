@@ -6,6 +6,7 @@ import dev.shardlog.search.query.Fuzziness;
 import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -19,7 +20,9 @@ import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
@@ -27,6 +30,9 @@ import org.apache.lucene.search.Weight;
 
 /** Searches some partitions with the statistics of the whole index, so that their scores compare with any others'. */
 final class Scoring extends IndexSearcher implements Vocabulary {
+    /** Checking a document's positions or columns misses the cache, and costs as much as this many plain matches. */
+    private static final int COST_OF_A_CHECK = 5;
+
     private final Statistics statistics;
     private final Crew crew;
 
@@ -51,13 +57,31 @@ final class Scoring extends IndexSearcher implements Vocabulary {
         Weight weight = mode == ScoreMode.TOP_DOCS ? new Skipping(plain) : plain;
         return manager.reduce(crew.run(
                 leafContexts,
-                likelyMatches(weight),
+                likelyMatches(weight) * (checksEachMatch(query) ? COST_OF_A_CHECK : 1),
                 () -> {
                     C collector = first.isEmpty() ? manager.newCollector() : first.remove();
                     collector.setWeight(weight);
                     return collector;
                 },
                 (segment, collector) -> searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector)));
+    }
+
+    private static boolean checksEachMatch(Query query) {
+        List<Query> checks = new ArrayList<>();
+        query.visit(new QueryVisitor() {
+            @Override
+            public void visitLeaf(Query leaf) {
+                checks.add(leaf);
+            }
+
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                if (leaf instanceof PhraseQuery) {
+                    checks.add(leaf);
+                }
+            }
+        });
+        return !checks.isEmpty();
     }
 
     /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
