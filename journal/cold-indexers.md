@@ -20,5 +20,44 @@ The first 12 s of the scenario, on an otherwise idle machine with 32 cores (Inte
 | 8 | 0 | 1,969 | 132 |
 | 12, the JVM's default there | 0, 0, 0 | 1,520, 304, 829 | 117, 30, 85 |
 
-Indexers now keep the default. The first 3 s still have a p99 of about 3 s. Running queries against an indexer before it reports ready would
-remove that, and is not built. Whether the full-size cluster's failures have the same cure was not tested.
+Indexers keep the default. That left the first 3 s with a p99 of about 3 s, and it needs idle cores, which the full-size cluster lacked.
+
+## Slow appends had the same cause
+
+An [independent check](independent-check.md) saw appends succeed after 2.3 to 2.5 s, each on an indexer that had just begun to listen. Thread dumps
+of such a gateway showed its one loop running in every sample: linking method handles, spinning lambdas and loading the first use of
+each endpoint, a quarter of a second of CPU or more. The timer that refuses a late append is on that loop too, and it began only after parsing.
+
+To make it worse at will, an indexer was restarted on two cores beside 16 busy loops, and sent 8 streams of appends and 8 of other requests
+from the moment that it listened. One run in each cell, on a shared machine.
+
+| | Slowest append, s | Listens after, s |
+|---|---|---|
+| `b1ee728` | 7.1, 6.1, 10.9 | 11, 8, 12 |
+| With the warm-up, `bbaa3a7` | **2.3**, 1.5, 1.4, 1.8 | 26, 25, 23, 21 |
+
+In the last run the loop had 3% of a core, and the dumps showed it at ordinary work. No deadline holds on a thread that does not run.
+
+## The warm-up
+
+| Option | Verdict |
+|---|---|
+| A larger class archive | It saves parsing classes, but not linking them, building codecs or compiling |
+| Real requests to the node's own port | They would write to the real log, and an empty cluster has nothing to search |
+| A private cluster on loopback sockets | It would warm Netty and TLS too, but takes ports. The log's traffic warms those anyway |
+| **A private cluster on one loop, with real roles and every message encoded** | Chosen, `836fe31` |
+
+Its index was first on disk, so that the compiler would see the same kind of file as later. Once every read went through the checked
+folder, that reason was gone, and a full disk could have held back the HTTP port. It is now in memory (`bbaa3a7`).
+
+| One run each | Before | After |
+|---|---|---|
+| Query p50 and p99 over the first 8 s at 600 a second; 500,000 documents, six shared cores | 1,168 and 6,271 ms | 34 and 366 ms |
+| The full-size scenario's query p99, and failed queries; other roles changed too | 12,952 ms, 4% | 69 ms, none |
+| A restarted indexer listens, and is green (two runs) | 1.5 and 2.5 s | 2.7 and 6.8 s |
+| A restarted writer listens, and is green (two runs) | 0.7 and 1.1 s | 1.2 and 1.7 s |
+| `up` on two cores, and on six busy ones | 11.3 and 5.3 s | 13.4 and 13.9 s |
+
+Four seconds do not finish the compiling: on three cores the script was still getting faster after 16 s, at 47 core-seconds. Going on until the first real
+request was considered, and left out once the full-size run had passed. An indexer that gets little more than one core still had a query p99 of 1 to 11 s in
+its first 20 s.

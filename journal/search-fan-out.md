@@ -32,5 +32,5 @@ log was busy saying that it had not read the log. The same cluster had no failur
 
 ## What is left
 
-A cold indexer spends about a core on compiling for 20 s, and searches queue meanwhile. The work of a search still grows with the
+Indexers now [warm up](cold-indexers.md) before they are ready, and refuse a search that has been queued for 2 s. The work of a search still grows with the
 number of sets.
