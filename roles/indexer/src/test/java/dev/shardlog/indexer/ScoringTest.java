@@ -66,7 +66,7 @@ class ScoringTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'match': {'title': 'oak'}}", "{'match': {'wood': 'oak'}}"})
+    @ValueSource(strings = {"{'match': {'title': 'oak'}}", "{'fuzzy': {'wood': 'oak'}}"})
     void deletionsFromAnotherIndexInTheSameSegmentChangeNoScore(String query) {
         Rig rig = oneLargeSegment();
         rig.create("shop", "{\"wood\": {\"type\": \"keyword\", \"doc_values\": false}}");
