@@ -58,6 +58,9 @@ folder, that reason was gone, and a full disk could have held back the HTTP port
 | A restarted writer listens, and is green (two runs) | 0.7 and 1.1 s | 1.2 and 1.7 s |
 | `up` on two cores, and on six busy ones | 11.3 and 5.3 s | 13.4 and 13.9 s |
 
+A second full-size run, at `4bc3708`, had a query p99 of 82 ms and no failure. A third, at `f8e9736`, sent its queries to the indexers' own gateways
+and **failed 1.4%, with a p99 of 1,534 ms**. Its cause was not shown.
+
 Four seconds do not finish the compiling: on three cores the script was still getting faster after 16 s, at 47 core-seconds. Going on until the first real
 request was considered, and left out once the full-size run had passed. An indexer that gets little more than one core still had a query p99 of 1 to 11 s in
 its first 20 s.
