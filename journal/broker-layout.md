@@ -50,3 +50,24 @@ cold file at 568 MB/s through it, and at 2.7 GB/s past it.
 
 Regrouping ran at 70 MB/s a broker with steps of 8 MiB and at 83 MB/s with 16 MiB, resting two thirds of the time. That is
 below one broker's peak intake here. With a long retention at that rate, files wait in the shared layout until the load falls.
+
+## Readers that catch up at peak
+
+At `b1ee728` and 400,000 writes a second, a consumer of all 256 shards that stopped for 7 s never caught up while the load lasted, and the writes'
+p99 doubled. A profile put three fifths of the brokers' CPU in `pread`. Each shard's reader asked another of the three brokers, so each broker
+brought nearly every page of every file off the disk, 4 KiB at a time. The two options rejected above had each been tried alone, and need each other.
+
+All shards, 4 s behind at 400,000 writes a second, one run each at `3a970ec` on 32 cores. The load ended 11 s after the lag.
+
+| | Caught up after | p99 of a second, meanwhile | Brokers' cores |
+|---|---|---|---|
+| Three brokers, each prefetching (`-Dspread=true`) | 20.7 s | 105 to 563 ms | 3.2 |
+| **One broker, prefetching** | 12.3 s | 45 to 91 ms | 2.8 |
+
+At 150,000 writes a second on six busy cores, 2.4 million records took 6.6 s with neither, 5.8 s with prefetching, and 5.2 s with both.
+
+So a reader of everything now gains on the peak, but only at about 1.3 times its rate, and writes feel it. Ten times would be 4 million records a second.
+A reader of four shards, which is one indexer's share, is served by the regrouper: once the other shards' segments are trimmed, its blocks are
+rewritten together. It read 40 s of its writes in 2.4 s.
+
+Refilling a broker now reads the same way, in 512 KiB, which also keeps it out of the lane that takeovers use.
