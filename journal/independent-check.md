@@ -5,9 +5,12 @@ from the requirements and the manual, shares no code with either, and is kept ou
 repository so that it stays apart. A recorder drives real processes through the commands, the HTTP API and the Java client,
 and saves every exchange. A judge reads only that record.
 
-Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings.
+Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings. The tools
+were lost and [written again](#the-check-at-da75f67) for the latest check, which found no wrong answer, and five appends that passed the limit of 2 s.
 
 ## The promises
+
+This table and the runs below it are those of the first tools, up to f570a1e.
 
 | Promise | How it was checked |
 |---|---|
@@ -53,7 +56,7 @@ Faults: kills and pauses of up to five nodes; an old or empty folder for every r
 and with every node killed; all indexers wiped; `down` and `up`; writers that flap or sleep for up to 18 s; and outages of the
 store, the brokers, the object logs and the metadata.
 
-**Not checked here:** power loss, partitions, damaged or full disks, clock jumps, bounded memory, and anything at full size.
+**Not checked then:** power loss, partitions, damaged or full disks, clock jumps, bounded memory, and anything at full size.
 Nor were scores, guards, new backends, or changes of the metadata members.
 
 ## The runs
@@ -80,13 +83,65 @@ The 21 later runs hold 2,881,355 appended writes, 491,970 document writes, 53,24
 swaps, 2,001 pagings, 15 plans, 15 fallbacks, 19 drains, 45 replaced nodes, 1,571 kills and pauses, and 136 spoiled disks. The four at
 f570a1e hold 626,347 appended writes and 105,256 document writes. The judge named the broken promise in each of 52 doctored histories.
 
-**The four slow appends are not mended.** Each succeeded, and each went to an indexer within 2 s of its starting to listen, on
-32 cores with a load average of 40 to 80. That node's other requests were as slow. A cold JVM short of CPU is the likely cause,
-but it was not shown, and the limit was left as it is.
+The four slow appends each succeeded, and each went to an indexer within 2 s of its starting to listen, on 32 cores with a load average
+of 40 to 80. They were since [traced to cold JVMs](cold-indexers.md#slow-appends-had-the-same-cause), which led to the warm-up.
 
 Two checks were changed after they failed at b170b50. A count was compared with one possible outcome of unanswered deletes, and now
 uses the last get to choose. And the stores kept 1.1 and 2.1 MB, in log objects with no document: the open segments' checkpoints,
 which now list idempotency keys too. Such files no longer count toward the 1 MiB, up to 144 bytes for each remembered producer or key.
+
+A further check of at least 13 runs, between b1ee728 and 611d339, saw no lost or doubled write. It found two bugs in
+[scores](bugs/search.md) and [a lock that an indexer kept](bugs/indexer.md). Its records were not kept, so it has no totals.
+
+## The check at da75f67
+
+A model wrote a new recorder and judge from the requirements and the manual. They aim at what had changed since b1ee728.
+
+| Change | How it was checked |
+|---|---|
+| The lead-in | Nodes die or pause within 0.8 s of an order, or the order is reversed, or the metadata loses its majority. No copy may show in the log |
+| Takeovers | A second writer goes while the first one's shards move. Gets, searches and appends wait at paused nodes, which wake with an old view |
+| Riding in two objects, and fencing | Object-log services and writers die and pause, with and without S3's latency |
+| The client's backlog | Java producers with default options, a 64 KiB buffer, a 100 ms timeout and 1 ms of backoff, or 0.9 s of patience. Bursts of up to 40 MB; both backends stall. Each call's acks and order are compared with the log, and an `OVERLOADED` call must log nothing |
+| Checked reads | Five bits a second flip in the Lucene files of one indexer, or of all |
+| Batch inversion, and scores | Two small indexes change between searches, beside three busy ones. Hits, totals, phrases, ranges, sorts and aggregations must equal a replay, and scores BM25 to 1 part in 10,000. Two runs add 120,000 fixed documents, for searches large enough to share lanes |
+| Gets confirmed at once | The rule for linearizable gets, also for `_mget`, and for a get through one node just after a write through any |
+| The warm-up | A producer knocks at each gateway every 15 ms while it starts |
+| Relays | One run has 13 coordinators, so that brokers, stores and indexers follow relays. Up to nine relays go at once |
+| Placement | Three to five brokers. Brokers and services are added and removed, and two drains run |
+| Upgrades | b1ee728 writes under faults. Its nodes are then replaced one by one under load (two runs), or after `down` (two runs). Both builds' Java clients write throughout, and at the end the whole log is read again |
+
+These rows of the first table were judged again in every run: saved, exactly once, the same log, one backend, order, timestamps, whole requests, resends,
+400, 409, the 2 s, chains, gets, fresh searches, replicas, cleanup, orders, convergence, document writes, `Idempotency-Key` and rebuilt replicas. Nine outages
+tested falling back, or writing without the metadata. Every role got old and empty disks. No node may stop by itself, and each wait for green may take 120 s; the longest took 24.
+
+There were 21 runs: one of 50 s, and 20 of 3 to 4 minutes. Each had 20 to 31 nodes on one machine with 8 cores, at a load average of about 6 to 28.
+
+| In all | |
+|---|---|
+| Acknowledged appends | 2,108,591 writes over HTTP, and 5,679,187 through the Java client |
+| Document writes | 422,430 |
+| Repeated answers | 46,233 acks, and 83,620 items |
+| Reads | 1,552,108 gets and 64,323 searches, of which 23,785 had their scores checked |
+| Switch orders | 1,227, which left 14,863 joins between backends |
+| Faults | 1,914 kills and pauses, 39 old and 83 empty disks, and 1,981 flipped bits, after which partitions were opened again 687 times |
+| Doctored histories | The judge named the broken promise in each of 35 |
+
+**No write was lost, doubled or reordered, and no answer was wrong. Three runs failed the limit of 2 s.** Of 541,208 timed appends, 14 took over 2 s,
+and six of those passed the 0.2 s that are allowed for the recorder. One of the six went to the old build. The other five were refusals:
+
+| Took, s | The writer |
+|---|---|
+| 2.62, 2.30, 2.23 | Had listened for under 2 s, while all 31 nodes started at once |
+| 2.21 | The same, with 20 nodes |
+| 2.24 | Was warm, and had just woken from a pause of 3.5 s to some 100 waiting requests |
+
+A gateway counts its 1.8 s from when it reads a request, so the wait before that comes on top. The woken writer worked through its queue for 0.45 s, and four
+appends that had arrived meanwhile were all refused 1.8 s after that. For the starts, the same cause is inferred from the times of the answers.
+
+**Not checked at da75f67:** power loss, partitions, TLS, full disks, damage outside Lucene's files, clock jumps, bounded memory, anything at full size, and going back to the
+older build. Nor were aliases, deleted indexes, `refresh` on a write, plans and guards, expired producers, tokens, freed disk space, yellow and red health, new backends,
+or changes of the metadata members. Scores were not judged while old nodes ran, nor in segments large enough for deletions to be estimated.
 
 ## The review
 

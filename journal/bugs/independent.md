@@ -14,3 +14,4 @@
 | A message's large arrays were found by their order. During an upgrade, an older node that skipped a new array would have taken its bytes for the next one | Review | `AttachedArraysTest` |
 | A broker that was being removed was given up for good as soon as it paused or restarted, without waiting for its peers to be whole. With one lost disk besides, that could lose acknowledged writes | Review | `ChangesTest.aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt` |
 | A broker that had been declared lost, and not removed, held up the removal of any other broker for ever | Review | `ChangesTest.aPeerThatWasDeclaredLostHoldsUpNoRemoval` |
+| **Not mended at da75f67:** an append can be refused after more than 2 s, because a gateway counts its 1.8 s from when it reads the request. Five took 2.21 to 2.62 s, on writers that had just started on busy cores, or just woken to a queue | The judge, in [3 of 21 runs](../independent-check.md#the-check-at-da75f67) | None |
