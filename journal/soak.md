@@ -16,11 +16,14 @@ machines whose speeds differ by up to a factor of two, so the times say little a
 | 616edb9, before a rebase | 2006 | 1,832 | 33 | 447 | 690 | Passed |
 | 9f6ef33 | 1001 | 1,768 | 23 | 426 | 714 | Passed |
 | 9f6ef33 | 1002 | 1,812 | 14 | 434 | 731 | Passed |
+| da75f67 | 5001 | 1,665 | 18 | 411 | 701 | Passed |
 
 Each checked about 18 million writes. Seeds 1001 and 1002 had met the same hang on 17347bb, and were started again after its fix; seed
 1003 was not. In the runs that passed, the longest wait was 34 s. Starting 19 JVMs at once on 8 cores takes 15 to 20 s.
+Seed 5001 was started twice. The first start ended within seconds, since a new node's port was in use: that machine's ephemeral ports
+overlapped the default ones of `bench`. The second had `--port 9200`.
 
-No hour ran on later commits. On those from 3426e9f to 3cd6e95, 35 runs of 150 to 600 s all passed. They include one each with TLS, 256
+On the commits from 3426e9f to 3cd6e95, 35 runs of 150 to 600 s all passed. They include one each with TLS, 256
 shards, five brokers with four object stores, and five metadata members with a laggard. Of 18 short runs on 17347bb, one had met the hang,
 and in three the generator ran late.
 
@@ -37,6 +40,15 @@ For that lateness (seed 104, one run each, p99), two guesses were wrong before t
 The soak restarts processes too often to show a leak. So a cluster on three machines (17347bb) took 12 million writes and 795 switches
 in 40 minutes with no fault. From the 24th minute to just after the end, no node's live heap grew by more than 3 MB, and threads and open files stayed level.
 
+## An hour at 90% CPU
+
+A busy machine must not be taken for a dead one. On da75f67, the soak's 19 processes took 90,000 writes and 200 queries a second for 61
+minutes on 8 cores, with no faults: half on brokers, and half on objects. They and the generator used 56% of the machine, and busy loops
+of the same priority brought it to 96%. The idlest minute was at 95%.
+
+No shard changed its writer or epoch, nothing was fenced, and nothing fell back. Health was green at every poll, 2 s apart. All 329 million
+writes were checked, and the longest wait was 0.8 s.
+
 ## The simulator
 
 | Commit | Seeds | Failed |
@@ -47,6 +59,7 @@ in 40 minutes with no fault. From the 24th minute to just after the end, no node
 | 33379dc | 100,000 from 3,000,000 | 1: seed 3042992 lost acknowledged writes after a broker's removal |
 | 13bc735 | 100,000 from 4,000,000 | 0 |
 | 3cd6e95, with the fix | 100,000 from 3,000,000 | 0 |
+| da75f67 | 100,000 from 5,000,000 | 0 |
 
 ## Three machines
 
@@ -58,7 +71,19 @@ one machine and four of all. Each also had five partitions: one machine cut off,
 | 17347bb | 515 orders, one every 0.8 s | 2.1 million | 10.7 s | Every promise kept |
 | 33379dc, with TLS | 16 orders in waves. All four total losses fell inside one, and it finished by itself | 2.0 million | 13.2 s | Every promise kept |
 
+## Power lost on larger clusters
+
+On da75f67, with TLS and the writes of `scenarios/full-size.json`. Every server's machine lost power just after a switch to objects was
+ordered, before any shard had been seen there, and the nodes were started again within 2 s. Each switch finished by itself.
+
+| Servers' machines | Shards | Indexers | Writes/s | Writes | Switch done after | Longest wait | Result |
+|---|---|---|---|---|---|---|---|
+| 46 | 256 | None | 400,000 | 20.5 million | 8.1 s | 8.1 s | Every promise kept |
+| 6 | 32 | 9 | 30,000 | 2.1 million | 10.9 s | 11.6 s | Every promise kept. The indexers rebuilt 25 partitions whose files were cut short |
+
 ## Overload
+
+These runs came before the client's [handling of a backlog](backlog.md) changed. That entry has the causes and the later figures.
 
 `scenarios/overload.json` on 8 cores. The figure is the p99 of the worst second from 2 s after the brokers' pause ends, and its limit is 400 ms.
 
@@ -83,5 +108,3 @@ longest wait was 2.3 s, and health was green within 5 s of freeing the space.
 
 Then 677 bits were flipped in one broker, object store, indexer and metadata member, first while they ran and then while they were down, and another broker and
 store were wiped. Every promise was kept. Flipping bits every 8 s for four minutes stopped the indexer 8 times on 3426e9f, and never with the fix.
-
-One gap is left: until the scrub reaches a flipped bit in Lucene's own structures, that replica can answer wrongly.
