@@ -8,6 +8,9 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | Entry | Decision |
 |---|---|
 | [Ending a segment](sealing.md) | A writer appends to both segments until the link commits, so no write waits for a seal |
+| [A lead-in before the cut](lead-in.md) | Throwaway copies of live writes warm the target, so the first switch is as quiet as the second |
+| [What a takeover costs](takeover.md) | A refused port is a verdict, and one call seals and finds the tail |
+| [Draining a backlog](backlog.md) | The client sends the oldest writes first, in large entries, and does not resend what only queued |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
 | [Draining](drain.md) | A copy gets a segment id of its own, and metadata members change by restarting together |
@@ -18,6 +21,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Holes and seals](broker-holes.md) | A broker holds any set of blocks, and keeps seals only in memory |
 | [Layout on disk](broker-layout.md) | One shared journal, regrouped by segment late |
+| [Dealing shards to brokers](broker-placement.md) | Shards are lined up by owner, and the line is cut evenly |
+| [The highest rate](highest-rate.md) | The bytes in rotation bound one machine, so large segments roll sooner |
 | [Thirty terabytes](thirty-terabytes.md) | Packed chains and merged files keep a long history cheap |
 
 ## Object storage
@@ -25,7 +30,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | Entry | Decision |
 |---|---|
 | [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
-| [Second copies](object-hedging.md) | Every object is put twice at once, and overdue blocks ride again |
+| [Second copies](object-hedging.md) | Every object is put twice at once, and batches ride in the next object too while bandwidth allows |
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
 
 ## Nodes and their messages
@@ -34,6 +39,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
+| [The metadata feed](metadata-feed.md) | Nodes relay it in a tree |
 | [The baseline](baseline.md) | The commit that later ones are measured against |
 | [Collectors, transport and stalls](memory-and-stalls.md) | Reserved heaps, G1 for the log's roles, and epoll |
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
@@ -45,9 +51,12 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | Entry | Decision |
 |---|---|
 | [Layout in Lucene](index-layout.md) | One index for many shards, with each changed document indexed once per refresh |
+| [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |
+| [Checked reads](checked-reads.md) | Checksums in memory guard every byte that Lucene reads |
+| [Where a read's time goes](read-latency.md) | Reads go out while their freshness is confirmed, and idle lanes share large searches |
 | [Scoring](index-wide-statistics.md) | A first round sums the statistics of the whole index's live documents |
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
-| [Cold indexers](cold-indexers.md) | The first queries wait for the compiler, so indexers keep all its threads |
+| [Cold indexers](cold-indexers.md) | The first queries waited for the compiler, so a node warms up against a private cluster |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
 
 ## Many machines
@@ -55,7 +64,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | Entry | Subject |
 |---|---|
 | [Searching 60 sets of replicas](search-fan-out.md) | Each is asked for its share of the hits, and retries back off |
-| [Snapshots against the object log](snapshot-traffic.md) | Uploads are spread over their period |
+| [Snapshots against the object log](snapshot-traffic.md) | Uploads are spread over their period, and the store gives them their own lane |
 | [Placing shards by load](placement.md) | Only hot shards get a weight, and it lives in the metadata |
 | [Many load generators](many-generators.md) | They share out the shards, so the verdict is unchanged |
 
