@@ -166,6 +166,25 @@ class BrokerUpkeepTest {
     }
 
     @Test
+    void filesThatDieTogetherAreDeletedAFewAtATime() {
+        TestAppender writer = scene.open(SEGMENT);
+        for (int block = 0; block < 400; block++) {
+            writer.append(1, 10_000);
+            scene.runMillis(3);
+        }
+        SimDisk disk = scene.brokers.disk("A");
+        assertThat(disk.usedBytes()).isGreaterThan(4_000_000);
+        scene.registry.trim(SEGMENT);
+
+        for (int quarter = 0; quarter < 40; quarter++) {
+            long before = disk.usedBytes();
+            scene.runMillis(250);
+            assertThat(before - disk.usedBytes()).isLessThan(700_000);
+        }
+        assertThat(disk.usedBytes()).isLessThan(200_000);
+    }
+
+    @Test
     @Tag("trap-36")
     void aBrokerWithStaleMetadataDeletesNothingThatItHasNotHeardOf() {
         scene.registry.cutOff("A");

@@ -3,6 +3,7 @@ package dev.shardlog.broker.store;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the disk's free space, and frees the files that hold nothing. Such a file waits a little as a spare, because
- * overwriting one is faster than growing a new one, and deleting one can stall every sync on the disk.
+ * overwriting one is faster than growing a new one, and deleting many at once stalls every sync on the disk.
  */
 final class Space {
     private final Loop loop;
@@ -19,6 +20,8 @@ final class Space {
     private final StoreTuning tuning;
     private final Worker worker;
     private long wantedNs;
+    private long refilledNs;
+    private long deletableBytes;
     private long freeBytes;
     private long reserveBytes;
     private boolean full;
@@ -32,6 +35,7 @@ final class Space {
         this.reserveBytes = tuning.reserveBytes();
         this.worker = loop.worker("space");
         this.wantedNs = loop.nowNs();
+        this.refilledNs = loop.nowNs();
     }
 
     boolean isFull() {
@@ -79,10 +83,7 @@ final class Space {
         if (busy) {
             return;
         }
-        List<DataFile> unwanted = catalog.files().values().stream()
-                .filter(file -> isSpare(file) ? full || isStale(file) : file.isUnused())
-                .toList();
-        List<String> names = unwanted.stream().map(this::forget).toList();
+        List<String> names = dueForDeletion().stream().map(this::forget).toList();
         busy = true;
         CompletableFuture<Long> measurement = worker.run(() -> {
             for (String name : names) {
@@ -97,6 +98,26 @@ final class Space {
                     measured(bytes);
                 },
                 failure -> busy = false);
+    }
+
+    /** A merged file counts as no more than a journal file, so that terabytes still go within hours. */
+    private List<DataFile> dueForDeletion() {
+        List<DataFile> due = new ArrayList<>();
+        long nowNs = loop.nowNs();
+        deletableBytes = Math.min(
+                tuning.deleteBytesPerSecond() / 4,
+                deletableBytes + (long) ((nowNs - refilledNs) / 1e9 * tuning.deleteBytesPerSecond()));
+        refilledNs = nowNs;
+        for (DataFile file : catalog.files().values()) {
+            boolean unwanted = isSpare(file) ? full || isStale(file) : file.isUnused();
+            if (unwanted && full) {
+                due.add(file);
+            } else if (unwanted && deletableBytes > 0) {
+                due.add(file);
+                deletableBytes -= Math.min(file.sizeBytes, tuning.fileBytes());
+            }
+        }
+        return due;
     }
 
     /** Files die in bursts, so while the journal keeps asking for them, they wait longer. */

@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param commitGap the least time between the starts of two group commits
  * @param settle how long a file is left alone after a change, in case all of it dies or its space is wanted again
  * @param regroupAfter the age at which a journal file is rewritten in segment order
+ * @param deleteBytesPerSecond the pace at which unused files are deleted while the disk is not full
  */
 public record StoreTuning(
         int fileBytes,
@@ -24,7 +25,8 @@ public record StoreTuning(
         Duration commitGap,
         Duration settle,
         Duration regroupAfter,
-        long scrubBytesPerSecond) {
+        long scrubBytesPerSecond,
+        long deleteBytesPerSecond) {
     public StoreTuning {
         require(fileBytes <= 1 << 30, "positions in a file fit 31 bits");
         require(ioBytes > 0 && ioBytes % Disk.DIRECT_ALIGNMENT == 0, "reads and writes are whole pages");
@@ -38,7 +40,8 @@ public record StoreTuning(
             Duration.ofMillis(1),
             Duration.ofSeconds(5),
             Duration.ofMinutes(2),
-            8 << 20);
+            8 << 20,
+            192 << 20);
 
     /** Rolls, recycles and regroups files within a short simulation. */
     public static final StoreTuning SMALL = new StoreTuning(
@@ -49,5 +52,6 @@ public record StoreTuning(
             Duration.ofMillis(1),
             Duration.ofSeconds(1),
             Duration.ofSeconds(3),
-            1 << 20);
+            1 << 20,
+            2 << 20);
 }
