@@ -15,6 +15,7 @@ import dev.shardlog.gateway.documents.GetEndpoints;
 import dev.shardlog.gateway.documents.IndexEndpoints;
 import dev.shardlog.gateway.documents.ReplicaEndpoints;
 import dev.shardlog.gateway.documents.SearchEndpoints;
+import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
 import dev.shardlog.gateway.http.Gzip;
 import dev.shardlog.gateway.http.Replies;
@@ -61,6 +62,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Console console = new Console();
     private final Gzip gzip;
     private final RouteTable routes;
+    private final Arrivals arrivals;
 
     /** Call this on {@code loop}, where everything that is passed must live. */
     public static Gateway connect(
@@ -80,6 +82,7 @@ public final class Gateway implements HttpServer.Handler {
         this.offload = new Offload(loop);
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
+        this.arrivals = new Arrivals(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor, offload);
@@ -172,7 +175,7 @@ public final class Gateway implements HttpServer.Handler {
         } catch (Failure refused) {
             return completedFuture(turnAway(refused));
         }
-        RouteTable.Match match = routes.match(request, caller);
+        RouteTable.Match match = routes.match(request, caller, arrivals.estimateNs());
         IntConsumer finished = metrics.start(match.route());
         return completedFuture(match)
                 .thenCompose(matched -> matched.answer().get())

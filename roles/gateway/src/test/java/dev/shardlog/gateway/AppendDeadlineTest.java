@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.log.WriteEndpoints;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
@@ -27,19 +28,54 @@ class AppendDeadlineTest {
     private final World world = new World(1);
     private final SimNode node = world.start("gateway");
     private final FakeCluster cluster = new FakeCluster(node);
+    private final Arrivals arrivals = new Arrivals(node);
 
-    private Reply appendWithLanesStalledFor(Duration stall) {
+    AppendDeadlineTest() {
         cluster.create(0);
-        CompletableFuture<Reply> reply = new WriteEndpoints(node, cluster, cluster, new Offload(node))
+    }
+
+    private CompletableFuture<Reply> append() {
+        return new WriteEndpoints(node, cluster, cluster, new Offload(node))
                 .append(new ApiCall(
                         Principal.CLUSTER,
                         Map.of("{index}", "things"),
                         Map.of(),
                         EmptyHttpHeaders.INSTANCE,
-                        LARGE.getBytes(UTF_8)));
+                        LARGE.getBytes(UTF_8),
+                        arrivals.estimateNs()));
+    }
+
+    private void stallFor(Duration stall) {
         node.pause();
-        world.after(stall, node::resume);
+        world.runFor(stall);
+        node.resume();
+    }
+
+    private Reply appendWithLanesStalledFor(Duration stall) {
+        CompletableFuture<Reply> reply = append();
+        stallFor(stall);
         return world.await(reply);
+    }
+
+    @Test
+    void aStallBeforeTheRequestIsReadIsTakenFromItsWaitToo() {
+        for (int turn = 0; turn < 2; turn++) {
+            stallFor(Duration.ofMillis(400));
+            world.runFor(Duration.ofMillis(1));
+        }
+        assertThat(world.await(append()).status()).isEqualTo(200);
+        assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(1000), Duration.ofMillis(1100));
+    }
+
+    @Test
+    void aLongStallLeavesTimeToWriteAndIsSoonForgotten() {
+        stallFor(Duration.ofSeconds(10));
+        assertThat(world.await(append()).status()).isEqualTo(200);
+        assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(250), Duration.ofMillis(300));
+
+        world.runFor(Duration.ofMillis(110));
+        world.await(append());
+        assertThat(cluster.lastPatience).isGreaterThan(Duration.ofMillis(1750));
     }
 
     @Test

@@ -156,7 +156,7 @@ public final class ActionEndpoints {
         Duration patience = call.query().containsKey("timeout")
                 ? call.duration("timeout", LONGEST_TIMEOUT)
                 : WriteEndpoints.PATIENCE;
-        long deadlineNs = loop.nowNs() + patience.toNanos();
+        long deadlineNs = call.arrivedNs() + patience.toNanos();
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
         return offload.run(
                         call.body().length,

@@ -12,9 +12,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A request that has found its route. Each accessor refuses a value that is not of its type. */
+/**
+ * A request that has found its route. Each accessor refuses a value that is not of its type.
+ *
+ * @param arrivedNs as {@link Arrivals} estimates it
+ */
 public record ApiCall(
-        Principal caller, Map<String, String> variables, Map<String, String> query, HttpHeaders headers, byte[] body) {
+        Principal caller,
+        Map<String, String> variables,
+        Map<String, String> query,
+        HttpHeaders headers,
+        byte[] body,
+        long arrivedNs) {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
 
     /** The part of the path that the route calls {@code {name}}. */

@@ -82,7 +82,7 @@ public final class RouteTable {
         routes.add(new Route(methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
     }
 
-    public Match match(HttpServer.Call request, Principal caller) {
+    public Match match(HttpServer.Call request, Principal caller, long arrivedNs) {
         RequestTarget target;
         try {
             target = RequestTarget.parse(request.uri());
@@ -101,7 +101,7 @@ public final class RouteTable {
                             name,
                             pretty,
                             () -> anyOf.stream().anyMatch(caller::may)
-                                    ? call(route, target, request, caller)
+                                    ? call(route, target, request, caller, arrivedNs)
                                     : Rights.forbidden(caller.lacks(anyOf.getFirst())));
                 }
                 allowed.addAll(route.methods());
@@ -121,7 +121,7 @@ public final class RouteTable {
     }
 
     private CompletableFuture<Reply> call(
-            Route route, RequestTarget target, HttpServer.Call request, Principal caller) {
+            Route route, RequestTarget target, HttpServer.Call request, Principal caller, long arrivedNs) {
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY)
                     && !parameter.equals(FILTER_PATH)
@@ -145,7 +145,7 @@ public final class RouteTable {
                         JsonBody.parse(body);
                     }
                     return route.endpoint()
-                            .answer(new ApiCall(caller, variables, target.query(), request.headers(), body));
+                            .answer(new ApiCall(caller, variables, target.query(), request.headers(), body, arrivedNs));
                 })
                 .thenCompose(reply -> filter == null
                         ? completedFuture(reply)

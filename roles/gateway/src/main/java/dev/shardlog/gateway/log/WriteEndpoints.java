@@ -43,17 +43,15 @@ public final class WriteEndpoints {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     public CompletableFuture<Reply> append(ApiCall call) {
-        long arrivedNs = loop.nowNs();
         String index = call.index();
         if (Names.isAlias(metadata.state(), index)) {
             throw Failure.invalid("[" + index
                     + "] is an alias, and _append needs an index, because a resend must go where its original went");
         }
         return offload.run(call.body().length, () -> {
-                    patienceLeft(arrivedNs);
+                    patienceLeft(call);
                     AppendRequest request = AppendRequest.parse(index, call.body());
-                    return cluster.append(
-                            request.producer(), request.sequence(), request.writes(), patienceLeft(arrivedNs));
+                    return cluster.append(request.producer(), request.sequence(), request.writes(), patienceLeft(call));
                 })
                 .thenCompose(Function.identity())
                 .thenCompose(
@@ -61,8 +59,8 @@ public final class WriteEndpoints {
     }
 
     /** Waiting for a lane and parsing count too. A request that has no time left is refused, so the queue drains. */
-    private Duration patienceLeft(long arrivedNs) {
-        Duration left = PATIENCE.minusNanos(loop.nowNs() - arrivedNs);
+    private Duration patienceLeft(ApiCall call) {
+        Duration left = PATIENCE.minusNanos(loop.nowNs() - call.arrivedNs());
         if (!left.isPositive()) {
             throw Failure.retryable("the node was too busy to read the request in time");
         }
