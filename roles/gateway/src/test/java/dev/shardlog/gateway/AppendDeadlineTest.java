@@ -68,12 +68,20 @@ class AppendDeadlineTest {
     }
 
     @Test
+    void aStallStillCountsWhileItsQueueIsWorkedOff() {
+        stallFor(Duration.ofSeconds(1));
+        world.runFor(Duration.ofMillis(450));
+        world.await(append());
+        assertThat(cluster.lastPatience).isLessThan(Duration.ofMillis(900));
+    }
+
+    @Test
     void aLongStallLeavesTimeToWriteAndIsSoonForgotten() {
         stallFor(Duration.ofSeconds(10));
         assertThat(world.await(append()).status()).isEqualTo(200);
         assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(250), Duration.ofMillis(300));
 
-        world.runFor(Duration.ofMillis(110));
+        world.runFor(Duration.ofMillis(550));
         world.await(append());
         assertThat(cluster.lastPatience).isGreaterThan(Duration.ofMillis(1750));
     }

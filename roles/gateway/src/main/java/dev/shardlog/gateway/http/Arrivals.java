@@ -3,7 +3,6 @@ package dev.shardlog.gateway.http;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 
 /**
@@ -13,25 +12,27 @@ import java.util.Deque;
 public final class Arrivals {
     private static final Duration TICK = Duration.ofMillis(25);
 
-    /** Accepting, a handshake and reading each take a turn of the loop, and any of those may be slow. */
-    private static final int TICKS = 4;
+    /** A stall leaves connections queued, and accepting and reading those takes many turns of the loop. */
+    private static final int TICKS = 20;
 
     /** A request that did arrive after a long stall must still have time to be written. */
     private static final Duration LONGEST = Duration.ofMillis(1500);
 
     private final Loop loop;
-    private final Deque<Long> ticksNs;
+    private final Deque<Long> ticksNs = new ArrayDeque<>();
 
     public Arrivals(Loop loop) {
         this.loop = loop;
-        this.ticksNs = new ArrayDeque<>(Collections.nCopies(TICKS, loop.nowNs()));
+        for (int ago = 0; ago < TICKS; ago++) {
+            ticksNs.addFirst(loop.nowNs() - ago * TICK.toNanos());
+        }
         loop.every(TICK, () -> {
             ticksNs.removeFirst();
             ticksNs.addLast(loop.nowNs());
         });
     }
 
-    /** For a request that is being read: now, less the time that the last few ticks have lost. */
+    /** For a request that is being read: now, less the time that the recent ticks have lost. */
     public long estimateNs() {
         long nowNs = loop.nowNs();
         long lostNs = nowNs - ticksNs.getFirst() - TICKS * TICK.toNanos();
