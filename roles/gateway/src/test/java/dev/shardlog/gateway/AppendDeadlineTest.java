@@ -76,6 +76,16 @@ class AppendDeadlineTest {
     }
 
     @Test
+    void aLoopThatIsAlwaysBusyStillLeavesMostOfTheWait() {
+        for (int turn = 0; turn < 50; turn++) {
+            stallFor(Duration.ofMillis(100));
+            world.runFor(Duration.ofMillis(1));
+        }
+        world.await(append());
+        assertThat(cluster.lastPatience).isGreaterThan(Duration.ofMillis(1300));
+    }
+
+    @Test
     void aLongStallLeavesTimeToWriteAndIsSoonForgotten() {
         stallFor(Duration.ofSeconds(10));
         assertThat(world.await(append()).status()).isEqualTo(200);

@@ -153,10 +153,10 @@ public final class ActionEndpoints {
         if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
             throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
         }
-        Duration patience = call.query().containsKey("timeout")
-                ? call.duration("timeout", LONGEST_TIMEOUT)
-                : WriteEndpoints.PATIENCE;
-        long deadlineNs = call.arrivedNs() + patience.toNanos();
+        // The arrival is a cautious estimate, which could use up all of a caller's own short timeout.
+        long deadlineNs = call.query().containsKey("timeout")
+                ? loop.nowNs() + call.duration("timeout", LONGEST_TIMEOUT).toNanos()
+                : call.arrivedNs() + WriteEndpoints.PATIENCE.toNanos();
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
         return offload.run(
                         call.body().length,
