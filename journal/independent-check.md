@@ -6,7 +6,8 @@ repository so that it stays apart. A recorder drives real processes through the 
 and saves every exchange. A judge reads only that record.
 
 Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings. The tools
-were lost and [written again](#the-check-at-da75f67) for the latest check, which found no wrong answer, and five appends that passed the limit of 2 s.
+were lost and [written again](#the-check-at-da75f67). [The latest check](#the-check-at-e694fbb) found no lost, doubled or reordered write. It found two appends that passed
+the limit of 2 s, and that an `_mget` through an alias can mix two indexes.
 
 ## The promises
 
@@ -142,6 +143,66 @@ appends that had arrived meanwhile were all refused 1.8 s after that. For the st
 **Not checked at da75f67:** power loss, partitions, TLS, full disks, damage outside Lucene's files, clock jumps, bounded memory, anything at full size, and going back to the
 older build. Nor were aliases, deleted indexes, `refresh` on a write, plans and guards, expired producers, tokens, freed disk space, yellow and red health, new backends,
 or changes of the metadata members. Scores were not judged while old nodes ran, nor in segments large enough for deletions to be estimated.
+
+## The check at e694fbb
+
+Since da75f67, a gateway takes its own recent stalls off a request's patience, and brokers pace their deletes. Another model ran the same recorder and judge
+with the same limits, and added these checks to six of the runs.
+
+| Promise | How it was checked | In all |
+|---|---|---|
+| Disk is freed | Consumers pin 1.5 GB on the brokers, and then commit. Each broker's folder must fall below 1 MiB within 60 s of cleanup | 12 KiB after 12 s, each time |
+| `refresh` on a write | Searches through any node must show each index and delete, single or bulk. Writes without `refresh` were missed 3,250 times, so the check can fail | 12,524 searches |
+| An alias swaps at one moment | The old index is deleted in the swap or just after it. Each read must find one whole generation, no older than the last swap that was answered | 578 swaps, 21,515 reads |
+| A deleted index stays deleted | It is deleted every few seconds, under writes. Its successor must keep what was sent later | 297 deletions, 10,461 gets, 1,728 searches |
+| Tokens | A wrong or missing token, or one without the right, never succeeds. A node that has refused a revoked token never takes it again, and all refuse it at the end | 13,031 refusals |
+| Health | Never green once a node has been dead or paused for 3 s, and red with no indexer | 338 answers, 49 of them with no indexer |
+
+Searches that say `unconfirmed` need not be fresh, and missed a refreshed write four times. The judge named the broken promise in each of 13 new doctored histories.
+
+There were 13 runs, with 1 to 4 minutes of faults each, on machines with 8 cores. Three were upgrades from b1ee728: one rolling, and two after a stop. They hold 4,054,616
+acknowledged appended writes, 178,313 document writes, 645,055 gets, 27,786 other searches, 564 switch orders, 1,326 kills and pauses, and 58 spoiled disks.
+
+**No write was lost, doubled or reordered. Eight runs passed every check.** One failed the limit of 2 s, and it and four others saw an `_mget` mix two indexes.
+
+### The 2 s
+
+The three runs that had failed at da75f67 were repeated with their seeds, and passed: their slowest appends took 0.89, 1.81 and 1.90 s. That shows little, since the faults
+also depend on timing, and the first of them did not restart every node this time. So both situations were forced, on both builds, each pair on one machine with different seeds.
+
+| Situation | Build | Appends over 2 s | Slowest, s | Refused after waiting for a shard |
+|---|---|---|---|---|
+| 30 or 31 nodes start at once, six times | da75f67 | 10 | 2.45 | 114 of 9,195 |
+| | e694fbb | 0 | 1.88 | 106 of 8,297 |
+| A writer wakes to a queue while both backends stall, 12 times | da75f67 | 0 | 1.83 | 140 of 15,569 |
+| | e694fbb | 0 | 1.93 | 198 of 15,195 |
+
+**Late answers are rarer, but not gone.** Of 250,904 timed appends at e694fbb, five took over 2 s, and two of those passed the 0.2 s that are allowed for the recorder: a success after 2.43 s,
+and a refusal after 2.71 s. Both went to an indexer that had listened for under 2 s, while 22 nodes started at once, with 48 shards. It was answering some requests within 0.05 s while others waited 0.85 s.
+So the likely cause is a queue of new connections on a loop that is slow but not stalled, which the estimate of a request's arrival cannot see. That is inferred from the times alone.
+
+Refusals did not become noticeably more frequent. In the two repeated runs that had any, they went from 0.64% of answered appends to 0.60%, and from 0.84% to 0.23%. Over all runs, 100 of 229,407 appends were refused
+after waiting less than 1.7 s for a shard. Only the woken writer's pair shows a rise.
+
+### An `_mget` during a swap
+
+13 answers held documents of both the old and the new index. Each id is a get of its own, and resolves the alias for itself. Every such document was a true answer to a single get,
+and no search mixed them. The manual says that a swap takes one moment, and at e694fbb did not say whether an `_mget` is one read.
+
+### The soak
+
+`./shardlog bench scenarios/soak.json --random-faults --set seed=7001` also ran twice on 8 cores. It is the project's own tool, so it is not independent.
+
+| Length, s | Ports | Faults | Switches | Writes | Result |
+|---|---|---|---|---|---|
+| 1,500 | The default ones | 100, all in the first 280 s | 280 | 7,535,096 | **Failed** `the_cluster_heals`, `no_process_dies` and `replicas_agree`, which could not be checked. The other 16 promises were kept |
+| 540 | From 10200 | 222 | 99 | 2,700,589 | Passed |
+
+In the first, an indexer could not start again because its HTTP port was in use. That machine's ephemeral ports were 16384 to 32767, which covers the default ones of `bench`.
+The bench's process had connected to itself on the dead node's port, and still held that connection 18 minutes later. Linux's default range does not overlap them.
+
+**Not checked at e694fbb** by the recorder and judge: power loss, partitions, TLS, full disks, damage outside Lucene's files, clock jumps, bounded memory, anything at full size, going back to the
+older build, plans and guards, expired producers, writes through an alias, tokens on the binary protocol, the object stores' freed space, new backends, and changes of the metadata members.
 
 ## The review
 
