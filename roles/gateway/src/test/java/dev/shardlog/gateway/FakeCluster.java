@@ -34,6 +34,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.search.Messages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     Duration syncDelay = Duration.ZERO;
     Duration lastPatience;
     Duration lastWait;
+    Function<Messages.GetDocument, CompletableFuture<Messages.Found>> gets;
 
     private final Loop loop;
 
@@ -300,9 +302,13 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         });
     }
 
-    /** The search client's network, on which no indexer ever answers. */
+    /** The search client's network, on which indexers answer only what {@link #gets} does. */
     @Override
+    @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        if (gets != null && request instanceof Messages.GetDocument get) {
+            return (CompletableFuture<R>) gets.apply(get);
+        }
         return later(true, () -> {
             throw Failure.unknown(to + " does not answer");
         });

@@ -16,6 +16,7 @@ import dev.shardlog.search.Document;
 import dev.shardlog.search.DocumentClient;
 import dev.shardlog.search.query.SourceFilter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,12 +33,17 @@ public final class GetEndpoints {
     /** An {@code _mget} goes in rounds, so that one that is too large is stopped early. */
     private static final int IDS_PER_ROUND = 100;
 
+    private static final int ATTEMPTS = 3;
     private static final int ANSWER_BYTES = 200;
 
     private record Wanted(String name, String id, @Nullable SourceFilter source) {}
 
-    /** One document's part of an answer. */
-    private record Answer(int bytes, Consumer<JsonGenerator> members) {}
+    /**
+     * One document's part of an answer.
+     *
+     * @param index the one that was read; null for an error
+     */
+    private record Answer(@Nullable String index, int bytes, Consumer<JsonGenerator> members) {}
 
     private final DocumentClient documents;
     private final Offload offload;
@@ -84,12 +90,12 @@ public final class GetEndpoints {
 
     private static Answer answer(Wanted wanted, DocumentClient.Got got) {
         int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
-        return new Answer(bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
+        return new Answer(got.index(), bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {
         return offload.run(call.body().length, () -> parse(call))
-                .thenCompose(wanted -> gather(wanted, new ArrayList<>(), 0))
+                .thenCompose(wanted -> gatherUnmixed(wanted, ATTEMPTS))
                 .thenCompose(answers -> {
                     int bytes = answers.stream().mapToInt(Answer::bytes).sum();
                     return offload.run(
@@ -103,6 +109,28 @@ public final class GetEndpoints {
                                 out.writeEndArray();
                             }));
                 });
+    }
+
+    /** Each get resolves an alias for itself, so a request that was caught by a swap starts again. */
+    private CompletableFuture<List<Answer>> gatherUnmixed(List<Wanted> all, int attempts) {
+        if (attempts == 0) {
+            throw Failure.retryable("an alias kept changing while its documents were read");
+        }
+        return gather(all, new ArrayList<>(), 0)
+                .thenCompose(
+                        answers -> isMixed(all, answers) ? gatherUnmixed(all, attempts - 1) : completedFuture(answers));
+    }
+
+    private static boolean isMixed(List<Wanted> all, List<Answer> answers) {
+        Map<String, String> indexes = new HashMap<>();
+        for (int i = 0; i < all.size(); i++) {
+            String index = answers.get(i).index();
+            if (index != null
+                    && !index.equals(indexes.computeIfAbsent(all.get(i).name(), name -> index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A missing index is one document's error. A shard that cannot be read fails the whole request. */
@@ -135,6 +163,7 @@ public final class GetEndpoints {
             throw failure;
         }
         return new Answer(
+                null,
                 ANSWER_BYTES,
                 out -> out.writeStringProperty("_index", wanted.name())
                         .writeStringProperty("_id", wanted.id())
