@@ -38,3 +38,18 @@ With cores to spare the gain is modest, so the client was not the whole cause. J
 writers drain about 590,000 writes a second onto brokers and 380,000 onto two object-log services and one store. A stall of 3 s is gone
 2 s later only if the cluster can take 2.5 times its load, and no policy for resends changes that. What avoids the backlog is
 [the bridge](sealing.md): a held seal alone stalls nothing.
+
+## Readers after a held seal
+
+In `peak-held-seal.json` the held seal delays no write: the p99 is about 200 ms throughout the hold. It rises to between 250 and 590 ms when the hold *ends*, and stays there for the 10 s
+until the switch back. Readers could not pass the cut until its link committed, so the consumer of all 256 shards is then 3 s behind, and the services'
+caches hold under a second. They make about 6,000 GETs a second, on code that is still being compiled, and their CPU more than doubles.
+
+| Tried, one run each | GETs a second, over the whole run | p99 of those seconds, ms |
+|---|---|---|
+| As shipped, three runs | 2,420, 1,691, 1,898 | 228 to 588 |
+| End each read where its whole objects would fill a quarter of the cache, so that readers keep together; not committed | 1,737 | 262 to 555 |
+| Heaps of 5 GB in place of 1.6, for every node | 726 | Up to 3,768. It was slow before the hold ended too, so the host was probably short of memory |
+
+We guessed that whole objects were evicted and loaded again. The first trial says that most requests are the ranged ones that come before an object is loaded
+whole. Loading whole objects at once when many shards lag is the next thing to try.

@@ -71,3 +71,17 @@ A reader of four shards, which is one indexer's share, is served by the regroupe
 rewritten together. It read 40 s of its writes in 2.4 s.
 
 Refilling a broker now reads the same way, in 512 KiB, which also keeps it out of the lane that takeovers use.
+
+## Deleting files
+
+Eleven seconds after every switch to objects at peak, writes stalled for a moment, though the brokers were idle by then. That is the retention plus
+the 5 s for which a dead file waits as a spare. `/proc/diskstats` showed 2 GB/s of discards in those seconds: each broker deleted all its files at once, and the
+store's syncs on the same disk waited. A broker's own syncs would wait likewise when a laggard releases a long stretch of log.
+
+| `peak-switch.json`, alternately | p99 of that second, ms | Longest wait of the run |
+|---|---|---|
+| All at once (`da75f67`) | 289, 767, 867 | 320, 898, 905 |
+| **1.5 files a second, unless the disk is full** (`1031c2a`) | 173, 206, 167 | 307, 260, 261 |
+
+A merged file counts as one journal file, so 7.5 TB still go in under two hours. We first took these stalls for the disk's
+[slow regime](highest-rate.md), which also begins some seconds into a load.
