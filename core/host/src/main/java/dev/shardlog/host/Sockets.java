@@ -78,7 +78,7 @@ final class Sockets {
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-                .handler(pipeline(tls, () -> List.of(handler)));
+                .handler(pipeline(tls, () -> List.of(new SelfConnectionGuard(), handler)));
         if (EPOLL) {
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MS);
         }

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run drives: one that it has started and will remove, or one that runs already. */
 public final class Site implements AutoCloseable {
-    private static final int FIRST_PORT = 27_600;
+    /** Some systems give outgoing connections any port from 16,384 up, which a restarting node would find taken. */
+    private static final int FIRST_PORT = 11_000;
+
     private static final int PORT_STEP = 200;
     private static final int PORT_TRIES = 20;
 
