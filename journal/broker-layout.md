@@ -40,7 +40,7 @@ everything from the shared journal is slower than writing it was.
 | Option | Outcome |
 |---|---|
 | The journal alone | Slow to read in bulk, and a laggard pins all shards' data |
-| A second copy per segment at once | Not built: it needs 1,440 MB/s of writes, which is all that the disk has, for data that a short retention never reads |
+| A second copy per segment at once | [Tried later](#a-second-copy-at-once). It needs 1,440 MB/s of writes, which is all that the disk has, for data that a short retention never reads |
 | **Rewrite a closed file in segment order when it is old, a quarter dead, or damaged** | Chosen. One mechanism and one file format serve reading, freeing and mending, and short-lived data is never copied |
 | Also read a whole file into the cache once many readers want it (`b83618b`) | Removed. 210 to 351 MB/s with it, and 187 to 279 without |
 | Also send all reads for the same three brokers to one of them | Not kept. No faster cold, and 564 to 780 MB/s cached |
@@ -50,6 +50,18 @@ cold file at 568 MB/s through it, and at 2.7 GB/s past it.
 
 Regrouping ran at 70 MB/s a broker with steps of 8 MiB and at 83 MB/s with 16 MiB, resting two thirds of the time. That is
 below one broker's peak intake here. With a long retention at that rate, files wait in the shared layout until the load falls.
+
+## A second copy at once
+
+The trial commit `130e714` rewrites each journal file by segment as soon as it closes, with no rest (`-DsecondCopy=true`). It ran three times in turn with the shipped design
+on an idle machine. `skewed-brokers.json` has 400,000 skewed writes a second, a laggard of four shards, and a broker that is paused and then killed.
+
+| | Writes' p99, ms | Worst second's p99 | The laggard caught up after, s | Servers' cores |
+|---|---|---|---|---|
+| **The journal, regrouped late** | 16, 11, 10 | 26, 16, 23 | 1.7, 1.2, 1.1 | 6.8, 5.1, 4.8 |
+| A second copy at once | 64, 106, 108 | 153, 193, 129 | 0.7, 0.7, 0.8 | 6.3, 6.8, 7.2 |
+
+It halves a laggard's time, which was already within its goal, and costs every write four to eleven times the p99.
 
 ## Readers that catch up at peak
 

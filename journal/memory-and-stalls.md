@@ -31,6 +31,17 @@ The concurrent collectors removed the pauses but not the tail, which was queuein
 log's roles keep G1. io_uring spent as much time in the kernel as epoll, so epoll stays. The control run collapsed, which makes both
 comparisons weak.
 
+They were therefore run again at the trial commit `130e714`, three times in turn on an idle machine. `skewed-brokers.json` has 400,000 skewed writes a second, a laggard, and a
+broker that is paused and then killed. The options go in `SHARDLOG_NODE_OPTS`.
+
+| Choice | p99, ms | Worst second's p99 | Servers' cores | The laggard caught up after, s |
+|---|---|---|---|---|
+| **G1, epoll** | 16.4, 10.5, 9.5 | 26, 16, 23 | 6.8, 5.1, 4.8 | 1.7, 1.2, 1.1 |
+| G1, io_uring (`-During=true`) | 20.0, 14.3, 9.8 | 30, 30, 15 | 6.3, 6.5, 5.4 | 1.4, 1.6, 1.3 |
+| ZGC, epoll (`-XX:+UseZGC`) | 97.3, 14.6, 19.8 | 122, 21, 35 | 7.5, 6.1, 6.6 | 2.7, 1.6, 1.8 |
+
+io_uring is within the noise, and would be one more native library. ZGC had the higher p99 and used more CPU in every round. Both choices stand.
+
 ## Wrong guesses
 
 - Touching the heap in advance was meant to end page faults. But G1 also touches whatever it adds later, gigabytes at a time, with every
