@@ -201,17 +201,19 @@ public final class Router {
      */
     public CompletableFuture<List<Ack>> appendNumbered(
             ProducerId producer, long sequence, List<Write> writes, Duration patience) {
+        long startNs = loop.nowNs();
         try {
             WriteRules.check(writes);
         } catch (Failure refusal) {
             return failedFuture(refusal);
         }
-        return appendChecked(producer, sequence, writes, patience, (write, ack) -> {});
+        return appendChecked(producer, sequence, writes, left(patience, startNs), (write, ack) -> {});
     }
 
     /** Like {@link #appendNumbered}, for a caller that has checked the writes, and wants each shard's acks as they come. */
     public CompletableFuture<List<Ack>> appendChecked(
             ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
+        long startNs = loop.nowNs();
         Submission submission;
         try {
             submission = submit(writes, listener);
@@ -222,10 +224,16 @@ public final class Router {
         loop.execute(() -> {
             submission.parts.forEach(part -> flow.lane(loop, this, part.shard).addNumbered(part, producer, sequence));
             Loop.Timer timer = loop.schedule(
-                    patience, () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
+                    left(patience, startNs),
+                    () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
             loop.after(submission.result, timer::cancel);
         });
         return submission.result;
+    }
+
+    /** Checking, encoding and the wait for the loop all count, and on a cold node they can take a second. */
+    private Duration left(Duration patience, long startNs) {
+        return Duration.ofNanos(Math.max(0, patience.toNanos() - (loop.nowNs() - startNs)));
     }
 
     Submission submit(List<Write> writes, AckListener listener) {

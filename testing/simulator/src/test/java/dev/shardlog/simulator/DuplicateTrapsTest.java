@@ -79,6 +79,26 @@ class DuplicateTrapsTest {
     }
 
     @Test
+    void aNumberedRequestsPatienceIncludesItsWaitForTheLoop() {
+        Scene scene = new Scene(1, BROKERS);
+        SimNode gateway = scene.world.start("gateway");
+        Router router = scene.clients.router(gateway);
+        Scene.Call call = scene.new Call(ProducerId.issue(scene.app), 1, 0);
+        scene.world.wires().drop(message -> message.request() instanceof Append);
+        scene.world.runFor(Duration.ofSeconds(1));
+
+        CompletableFuture<List<Ack>> answer =
+                router.appendNumbered(call.producer, call.sequence, call.writes, Duration.ofMillis(1800));
+        gateway.pause();
+        scene.world.runFor(Duration.ofSeconds(1));
+        gateway.resume();
+        scene.world.runFor(Duration.ofMillis(700));
+        assertThat(answer).isNotDone();
+        scene.world.runFor(Duration.ofMillis(200));
+        assertThat(answer).isCompletedExceptionally();
+    }
+
+    @Test
     void aNumberedResendKeepsItsProducerOnAMachineThatHasBeenUpForDays() {
         Scene scene = new Scene(1, BROKERS);
         SimNode gateway = IntStream.range(0, 64)
