@@ -6,8 +6,8 @@ repository so that it stays apart. A recorder drives real processes through the 
 and saves every exchange. A judge reads only that record.
 
 Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings. The tools
-were lost and [written again](#the-check-at-da75f67). [The latest check](#the-check-at-e694fbb) found no lost, doubled or reordered write. It found two appends that passed
-the limit of 2 s, and that an `_mget` through an alias can mix two indexes.
+were lost and [written again](#the-check-at-da75f67). [The latest check](#the-check-at-62f7fe2) found no lost, doubled or reordered write, and no wrong answer.
+The limit of 2 s still fails when every node starts at once on too few cores: the slowest append took 3.19 s.
 
 ## The promises
 
@@ -203,6 +203,40 @@ The bench's process had connected to itself on the dead node's port, and still h
 
 **Not checked at e694fbb** by the recorder and judge: power loss, partitions, TLS, full disks, damage outside Lucene's files, clock jumps, bounded memory, anything at full size, going back to the
 older build, plans and guards, expired producers, writes through an alias, tokens on the binary protocol, the object stores' freed space, new backends, and changes of the metadata members.
+
+## The check at 62f7fe2
+
+Since e694fbb, an append's timer includes encoding and the wait for the loop, a mixed `_mget` is gathered again, and nodes drop a connection that has reached itself.
+A third model ran the same recorder and judge, with the same limits. Each run had 8 cores of a machine with 32, whose load average was mostly 100 to 150.
+
+There were 11 runs, with 1 to 3 minutes of faults each. Four repeated earlier seeds, among them the one that had failed the 2 s and a rolling upgrade from b1ee728. Nine had the checks
+that were added at e694fbb. They hold 1,800,705 acknowledged appended writes, 64,633 document writes, 206,399 gets, 390 switch orders, 699 kills and pauses, and 44 spoiled disks.
+
+**No write was lost, doubled or reordered, and no answer was wrong. Nine runs passed every check, and two failed the limit of 2 s.**
+No `_mget` mixed two indexes, in 4,153 answers through an alias during 578 swaps.
+
+Of 117,255 timed appends, 19 took over 2 s, and 11 of those passed the 0.2 s that are allowed for the recorder. All 19 came just after every node had been started at once.
+
+| Run | Build | Appends over 2 s | Over 2.2 s | Slowest, s |
+|---|---|---|---|---|
+| The seed that failed at e694fbb: 22 nodes start at once | 62f7fe2 | 2 | 0 | 2.02 |
+| A new seed: 20 nodes start at once | 62f7fe2 | 1 | 0 | 2.07 |
+| A new seed: 31 nodes start at once, twice | 62f7fe2 | 3 | **2** | 2.39 |
+| An earlier seed: 31 nodes start at once, four times | 62f7fe2 | 13 | **9** | 3.19 |
+| That seed again on the same cores, as a control. It is not in the totals | e694fbb | 1 | 0 | 2.08 |
+
+**So these runs do not show that the change to the timer helps.** The control did better, though by reading, the change can only make a timer fire earlier. One pair cannot tell noise from harm.
+
+The 11 went to indexers in their first 5 s of answering, and were eight retryable refusals, two successes and a 409. Those nodes were slow at everything: gets took 2 to 3 s or timed out, and a 403 took 0.4 s.
+In the worst case, seven appends that were sent within a second were refused in order, each after longer than the last. So the likely cause is a loop that is short of CPU for seconds, where a request waits
+before it is read, or its answer waits to be sent. That is inferred from the times alone.
+
+A reading of the three changes found no bug, and these limits:
+
+- An `_mget` keeps each alias to one index. Two aliases that are swapped together may still be seen on different sides of the swap. After three mixed attempts it answers 503, which no test covers.
+- `SelfConnectionGuardTest` tests the guard alone, so it would pass if `Sockets` stopped using it. The Java client's HTTP connections have no such guard.
+
+**Not checked at 62f7fe2:** all that was not checked at e694fbb, upgrades after a stop, a writer that wakes to a queue while both backends stall, and the fix for self-connections, since these runs' ports lay outside the ephemeral range.
 
 ## The review
 

@@ -14,6 +14,6 @@
 | A message's large arrays were found by their order. During an upgrade, an older node that skipped a new array would have taken its bytes for the next one | Review | `AttachedArraysTest` |
 | A broker that was being removed was given up for good as soon as it paused or restarted, without waiting for its peers to be whole. With one lost disk besides, that could lose acknowledged writes | Review | `ChangesTest.aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt` |
 | A broker that had been declared lost, and not removed, held up the removal of any other broker for ever | Review | `ChangesTest.aPeerThatWasDeclaredLostHoldsUpNoRemoval` |
-| **Partly mended:** an append can be answered after more than 2 s. A gateway counted its 1.8 s from when it read the request, and five took 2.21 to 2.62 s, on writers that had just started on busy cores, or just woken to a queue. It now counts its recent stalls too. At e694fbb two of 250,904 still took 2.43 and 2.71 s, on an indexer that had just started with 21 other nodes on 8 cores | The judge, in [3 of 21 runs](../independent-check.md#the-check-at-da75f67), and then in [1 of 13](../independent-check.md#the-2-s) | `AppendDeadlineTest`, for the stalls. None for what remains |
-| **Not mended at e694fbb:** an `_mget` through an alias that overlaps a swap can hold documents of both indexes, because each id resolves the alias for itself | The judge, in [5 of 6 runs](../independent-check.md#an-_mget-during-a-swap) | None |
-| **Not mended at e694fbb:** where a machine's ephemeral ports overlap a cluster's, `bench` can connect to itself on a dead node's port and keep the connection, so that the node cannot start again | [A soak](../independent-check.md#the-soak) | None |
+| **Partly mended:** an append can be answered after more than 2 s. A gateway counted its 1.8 s from when it read the request, and five took 2.21 to 2.62 s, on writers that had just started on busy cores, or just woken to a queue. It now counts its recent stalls, the encoding and the wait for its loop too. At 62f7fe2, 11 of 117,255 still took over 2.2 s, and up to 3.19 s, on indexers that had just started with 30 other nodes on 8 cores | The judge, in [3 of 21 runs](../independent-check.md#the-check-at-da75f67), then in [1 of 13](../independent-check.md#the-2-s), and then in [2 of 11](../independent-check.md#the-check-at-62f7fe2) | `AppendDeadlineTest` and `DuplicateTrapsTest.aNumberedRequestsPatienceIncludesItsWaitForTheLoop`. None for what remains |
+| An `_mget` through an alias that overlapped a swap could hold documents of both indexes, because each id resolves the alias for itself. A mixed answer is now gathered again, and [nine runs](../independent-check.md#the-check-at-62f7fe2) saw none | The judge, in [5 of 6 runs](../independent-check.md#an-_mget-during-a-swap) | `MultiGetTest` |
+| Where a machine's ephemeral ports overlapped a cluster's, `bench` could connect to itself on a dead node's port and keep the connection, so that the node could not start again. The binary protocol now drops such a connection. The JDK's HTTP client does not, so `bench` takes its ports from 11000, below that range. The independent check did not exercise this fix | [A soak](../independent-check.md#the-soak) | `SelfConnectionGuardTest`, for the guard alone |
