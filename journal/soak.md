@@ -23,6 +23,9 @@ Each checked about 18 million writes. Seeds 1001 and 1002 had met the same hang 
 Seed 5001 was started twice. The first start ended within seconds, since a new node's port was in use: that machine's ephemeral ports
 overlapped the default ones of `bench`. The second had `--port 9200`.
 
+On 62f7fe2, seed 7001 ran for 25 minutes and passed, with 572 faults, 280 switches and 7.5 million writes. It had [failed on e694fbb](independent-check.md#the-soak) for
+that overlap of ports. This machine had the usual ephemeral range, so the run does not test that fix.
+
 On the commits from 3426e9f to 3cd6e95, 35 runs of 150 to 600 s all passed. They include one each with TLS, 256
 shards, five brokers with four object stores, and five metadata members with a laggard. Of 18 short runs on 17347bb, one had met the hang,
 and in three the generator ran late.
@@ -60,6 +63,7 @@ writes were checked, and the longest wait was 0.8 s.
 | 13bc735 | 100,000 from 4,000,000 | 0 |
 | 3cd6e95, with the fix | 100,000 from 3,000,000 | 0 |
 | da75f67 | 100,000 from 5,000,000 | 0 |
+| 62f7fe2 | 50,000 from 6,000,000 | 0 |
 
 ## Three machines
 
