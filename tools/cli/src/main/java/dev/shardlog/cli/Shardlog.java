@@ -70,7 +70,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReleaseCommand.class
         })
 public final class Shardlog {
-    static final String VERSION = "0.1.0";
+    static final String VERSION = "0.3.0";
 
     private Shardlog() {}
 
