@@ -3,11 +3,13 @@ package dev.shardlog.bucket;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 
 /**
  * Sets how one process of the bundled store treats its clients, until the next such request or a restart. A latency
  * stands for the whole operation, so the real work overlaps it. Deletes take as long as puts.
  */
+@WireName("store.impose")
 public record Impose(Latency put, Latency get, Latency list, double extraMsPerMib, Trouble trouble)
         implements Request<Done> {
     /** Only the time that the work really takes. */

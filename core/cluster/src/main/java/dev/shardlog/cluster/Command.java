@@ -12,6 +12,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -27,12 +28,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commands are stored, so their names, fields and meanings are a file format.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Command {
     /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */
     void applyTo(Draft draft);
 
     /** The first command of a cluster. Indexers hold back cleanup from the start, before they first run. */
+    @WireName("Create")
     record Create(
             Settings settings,
             List<BackendSpec> backends,
@@ -55,6 +57,7 @@ public sealed interface Command {
     }
 
     /** A node announces a new run, in place of run {@code replaces} (0 for none). */
+    @WireName("Join")
     record Join(Member member, long replaces) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -76,6 +79,7 @@ public sealed interface Command {
     }
 
     /** The metadata leader, or an operator, judges a run of a node. A lost run stays lost. */
+    @WireName("Judge")
     record Judge(String name, long incarnation, Liveness liveness) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -91,6 +95,7 @@ public sealed interface Command {
     }
 
     /** An operator removes a node. It gets no new work, and the coordinator lets it go once its old work has moved. */
+    @WireName("Dismiss")
     record Dismiss(String name) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -105,6 +110,7 @@ public sealed interface Command {
     }
 
     /** The coordinator changes the replicas of a partition, unless they are no longer {@code from}. */
+    @WireName("Replicate")
     record Replicate(int partition, List<String> from, List<String> to) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -121,6 +127,7 @@ public sealed interface Command {
     }
 
     /** An operator orders a backend's history moved to another, and keeps shards from falling back to it. */
+    @WireName("StartDrain")
     record StartDrain(String backend, String to, long bytesPerSecond) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -137,6 +144,7 @@ public sealed interface Command {
     }
 
     /** Ends one drain, finished or not. */
+    @WireName("EndDrain")
     record EndDrain(String backend, BackendSpec.Drain drain) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -149,6 +157,7 @@ public sealed interface Command {
     }
 
     /** Grants a copy's id to the one sender that hears success. A resend conflicts, and its sender asks for the next. */
+    @WireName("BeginCopy")
     record BeginCopy(SegmentId copy) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -160,6 +169,7 @@ public sealed interface Command {
     }
 
     /** A durable copy replaces its original, unless a later copy has begun. */
+    @WireName("AdoptCopy")
     record AdoptCopy(SegmentId segment, SegmentId copy, Destination at) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -168,6 +178,7 @@ public sealed interface Command {
     }
 
     /** The coordinator gives shards to other writers, which take them over. */
+    @WireName("Assign")
     record Assign(List<Move> moves) implements Command {
         /** Applies only while the shard is still in {@code epoch}. */
         public record Move(int shard, int epoch, String to) {}
@@ -186,6 +197,7 @@ public sealed interface Command {
     }
 
     /** An operator orders shards onto a backend, unless another order has come since {@code ifVersion}. */
+    @WireName("Switch")
     record Switch(
             long id,
             long ifVersion,
@@ -212,6 +224,7 @@ public sealed interface Command {
     }
 
     /** An operator or the coordinator changes the {@link Plan} of an order, which must still be at {@code step}. */
+    @WireName("Steer")
     record Steer(long order, long step, Turn turn, String reason) implements Command {
         public enum Turn {
             PAUSE,
@@ -228,6 +241,7 @@ public sealed interface Command {
     }
 
     /** A command with who gave it and when, for the history. */
+    @WireName("Signed")
     record Signed(String by, long atMicros, Command command) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -237,6 +251,7 @@ public sealed interface Command {
     }
 
     /** An operator forbids, or allows again, falling back to a backend. */
+    @WireName("Exclude")
     record Exclude(String backend, boolean excluded) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -249,6 +264,7 @@ public sealed interface Command {
     }
 
     /** The coordinator clears shards to move to their desired backends, as of one order, unless a plan holds them. */
+    @WireName("Clear")
     record Clear(long orderVersion, List<Integer> shards) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -262,6 +278,7 @@ public sealed interface Command {
     }
 
     /** A writer links segments, and records which open segments have a durable checkpoint. */
+    @WireName("Extend")
     record Extend(List<Link> links, List<SegmentId> checkpointed) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -271,6 +288,7 @@ public sealed interface Command {
     }
 
     /** A backend has other holders for an ended segment. */
+    @WireName("Relocate")
     record Relocate(SegmentId segment, Placement from, Placement to) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -279,6 +297,7 @@ public sealed interface Command {
     }
 
     /** Drops the segments before each one listed, as far as every consumer registered by now has passed them. */
+    @WireName("Trim")
     record Trim(List<SegmentId> keep) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -287,6 +306,7 @@ public sealed interface Command {
     }
 
     /** Registers a consumer at the head of every shard, unless it is registered. */
+    @WireName("Subscribe")
     record Subscribe(String name) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -299,6 +319,7 @@ public sealed interface Command {
     }
 
     /** A consumer no longer needs anything below these positions. They never move back. */
+    @WireName("Pass")
     record Pass(String name, long generation, Map<Integer, Long> positions) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -313,6 +334,7 @@ public sealed interface Command {
     }
 
     /** Removes one registration of a consumer. */
+    @WireName("Unsubscribe")
     record Unsubscribe(String name, long generation) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -325,6 +347,7 @@ public sealed interface Command {
     }
 
     /** Fences a run of an object-log service, for ever. */
+    @WireName("Fence")
     record Fence(long incarnation) implements Command {
         @Override
         public void applyTo(Draft draft) {
@@ -338,6 +361,7 @@ public sealed interface Command {
      *
      * @param expected the version that each of these keys must have; 0 for absent
      */
+    @WireName("Put")
     record Put(Map<String, Long> expected, Map<String, byte[]> writes, List<String> removals) implements Command {
         /** Writes one value, unless it has changed since {@code seen}. */
         public static Put replacing(ClusterState seen, String key, byte[] bytes) {

@@ -21,10 +21,10 @@ import java.util.List;
  * </pre>
  *
  * The length counts what follows it, and {@code attached} the body's large arrays. A call's number is its dialer's choice, and 0 in the handshake. Only a request
- * has a name: that of its class, from the module's package on, such as {@code protocol.Routes$Lookup}.
+ * has a name: its {@link dev.shardlog.runtime.WireName}.
  */
 final class Frames {
-    static final byte VERSION = 1;
+    static final byte VERSION = 2;
 
     static final byte HANDSHAKE = 1;
     static final byte REQUEST = 2;
@@ -41,7 +41,7 @@ final class Frames {
     private static final ClassValue<byte[]> NAMES = new ClassValue<>() {
         @Override
         protected byte[] computeValue(Class<?> request) {
-            return name(request).getBytes(UTF_8);
+            return Wire.nameOf(request).getBytes(UTF_8);
         }
     };
 
@@ -100,10 +100,6 @@ final class Frames {
     }
 
     private Frames() {}
-
-    static String name(Class<?> request) {
-        return request.getName().replace("dev.shardlog.", "");
-    }
 
     static ByteBuf failure(long call, Failure failure) {
         return encode(FAILURE, call, new Refusal(failure.kind(), failure.getMessage()));

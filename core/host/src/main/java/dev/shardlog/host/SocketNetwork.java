@@ -80,6 +80,6 @@ public final class SocketNetwork implements Network {
     @Override
     public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
         Wire.prepare(type);
-        services.put(Frames.name(type), new Caller.Service<>(type, handler));
+        services.put(Wire.nameOf(type), new Caller.Service<>(type, handler));
     }
 }

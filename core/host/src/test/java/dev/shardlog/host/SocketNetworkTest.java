@@ -11,6 +11,7 @@ import dev.shardlog.runtime.Failure.Kind;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -33,8 +34,10 @@ class SocketNetworkTest {
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
+    @WireName("test.echo")
     record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
 
+    @WireName("test.privileged")
     record Privileged(int number) implements Request<Integer>, Request.FromClient {
         @Override
         public void refuseWhatOnlyNodesMay() {
@@ -42,11 +45,14 @@ class SocketNetworkTest {
         }
     }
 
+    @WireName("test.count")
     record Count(int to) implements Request<Integer> {}
 
+    @WireName("test.named")
     record Named(String name, @Nullable String nickname, List<String> tags) implements Request<Done> {}
 
     interface Other {
+        @WireName("test.other-count")
         record Count(int to) implements Request<Integer> {}
     }
 

@@ -1,9 +1,11 @@
 package dev.shardlog.protocol;
 
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can. */
+@WireName("writer.append")
 public record Append(byte[] entries) implements Request<Append.Answers>, Request.FromClient {
     @Override
     public void refuseWhatOnlyNodesMay() {

@@ -2,6 +2,7 @@ package dev.shardlog.protocol;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ import java.util.List;
  */
 public record Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
     /** Asks a writer for its routes. */
+    @WireName("writer.routes")
     public record Lookup() implements Request<Routes>, Request.FromClient {
         @Override
         public boolean writes() {

@@ -2,11 +2,13 @@ package dev.shardlog.reader;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Asks a writer for the tails of those shards that it believes to be its own. It may have been deposed unawares. */
+@WireName("writer.claim-tails")
 public record ClaimTails(List<Integer> shards) implements Request<ClaimTails.Claims> {
     public record Claim(int shard, int epoch, long tail) {}
 

@@ -2,9 +2,11 @@ package dev.shardlog.reader;
 
 import dev.shardlog.log.Mark;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** Asks a writer what it has released in several shards. It waits up to {@code waitMillis} for any to have news. */
+@WireName("writer.fetch")
 public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News> {
     /**
      * One reader's place.

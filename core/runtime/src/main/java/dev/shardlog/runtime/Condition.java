@@ -1,5 +1,6 @@
 package dev.shardlog.runtime;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -7,8 +8,9 @@ import java.util.Map;
  *
  * @param waitingFor why the node is not caught up, in words for an operator; empty when it is
  * @param figures measurements by name, such as {@link #STORED_BYTES}
+ * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
  */
-public record Condition(String waitingFor, Map<String, Long> figures) {
+public record Condition(String waitingFor, Map<String, Long> figures, List<String> problems) {
     /** The log data on the disk of a broker or an object store. */
     public static final String STORED_BYTES = "stored_bytes";
 
@@ -23,6 +25,10 @@ public record Condition(String waitingFor, Map<String, Long> figures) {
 
     public static final Condition STARTING = new Condition("starting", Map.of());
     public static final Condition READY = new Condition("", Map.of());
+
+    public Condition(String waitingFor, Map<String, Long> figures) {
+        this(waitingFor, figures, List.of());
+    }
 
     public boolean ready() {
         return waitingFor.isEmpty();

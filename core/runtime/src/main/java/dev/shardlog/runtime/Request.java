@@ -2,7 +2,7 @@ package dev.shardlog.runtime;
 
 /**
  * A message whose answer is an {@code R}. Requests are records that implement this interface directly, and they and
- * their answers are never changed once sent. The class name identifies one on the wire, so it is fixed.
+ * their answers are never changed once sent. Each has a {@link WireName}.
  */
 @SuppressWarnings("UnusedTypeParameter") // Network and Wire read it.
 public interface Request<R> {

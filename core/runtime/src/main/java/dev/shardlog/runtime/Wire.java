@@ -28,7 +28,7 @@ public final class Wire {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
-            .annotationIntrospector(new NullRules())
+            .annotationIntrospector(new WireRules())
             .addModule(Attachments.module())
             .build();
 
@@ -110,6 +110,15 @@ public final class Wire {
             Arrays.stream(raw.getRecordComponents()).forEach(component -> parts.add(component.getGenericType()));
         }
         parts.forEach(part -> prepare(CBOR.constructType(part), seen));
+    }
+
+    /** The {@link WireName} of a request, or of one kind of a sealed type. */
+    public static String nameOf(Class<?> type) {
+        WireName name = type.getAnnotation(WireName.class);
+        if (name == null) {
+            throw new IllegalArgumentException(type + " needs a @WireName");
+        }
+        return name.value();
     }
 
     /** The {@code R} of a {@code Request<R>}. */

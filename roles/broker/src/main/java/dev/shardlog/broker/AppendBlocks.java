@@ -2,6 +2,7 @@ package dev.shardlog.broker;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param blocks joined
  * @param closed segments to seal once the blocks are accepted
  */
+@WireName("broker.append-blocks")
 public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> closed)
         implements Request<AppendBlocks.Synced> {
     /** Every block is synced, except that nothing is promised for the {@code sealed} segments. */

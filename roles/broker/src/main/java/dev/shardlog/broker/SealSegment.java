@@ -3,8 +3,10 @@ package dev.shardlog.broker;
 import dev.shardlog.broker.store.Ranges;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 
 /** Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken. */
+@WireName("broker.seal-segment")
 public record SealSegment(SegmentId segment) implements Request<SealSegment.Holding> {
     /**
      * What a broker has of the segment, including every append that it accepted before the seal.

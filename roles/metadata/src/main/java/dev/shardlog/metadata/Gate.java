@@ -7,6 +7,7 @@ import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,9 +46,11 @@ final class Gate {
     private static final Duration QUIET_FOR = Duration.ofSeconds(10);
 
     /** Asks a member, gated or running, how far it has come. */
+    @WireName("metadata.survey-member")
     record SurveyMember(List<Address> members) implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
+    @WireName("metadata.hand-over")
     record HandOver(boolean barrier) implements Request<Image> {}
 
     /**

@@ -3,6 +3,7 @@ package dev.shardlog.metadata;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.metadata.Image.Entry;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,29 +11,38 @@ import org.jspecify.annotations.Nullable;
  * MicroRaft's messages as records. {@code round} numbers a round of linearizable reads, and {@code flow} lets the leader
  * match a reply to its request.
  */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 sealed interface PeerMessage {
     /** Travels as the answer to the request that caused it. */
     sealed interface Reply extends PeerMessage {}
 
+    @WireName("AskPreVote")
     record AskPreVote(int term, Image.Tip tip) implements PeerMessage {}
 
+    @WireName("PreVote")
     record PreVote(int term, boolean granted) implements Reply {}
 
+    @WireName("AskVote")
     record AskVote(int term, Image.Tip tip, boolean sticky) implements PeerMessage {}
 
+    @WireName("Vote")
     record Vote(int term, boolean granted) implements Reply {}
 
+    @WireName("AppendEntries")
     record AppendEntries(int term, Image.Tip previous, List<Entry> entries, long committed, long round, long flow)
             implements PeerMessage {}
 
+    @WireName("Appended")
     record Appended(int term, long lastIndex, long round, long flow) implements Reply {}
 
+    @WireName("NotAppended")
     record NotAppended(int term, long expectedIndex, long round, long flow) implements Reply {}
 
     /** Comes first without its state, which the follower then asks for. */
+    @WireName("OfferSnapshot")
     record OfferSnapshot(int term, Image.Tip tip, @Nullable ClusterState state, long round, long flow)
             implements PeerMessage {}
 
+    @WireName("WantSnapshot")
     record WantSnapshot(int term, long index, long round, long flow) implements Reply {}
 }

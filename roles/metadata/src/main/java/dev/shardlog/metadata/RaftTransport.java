@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -29,6 +30,7 @@ final class RaftTransport implements Transport {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Duration QUIET_AFTER_VOTING = Duration.ofMillis(300);
 
+    @WireName("metadata.raft-call")
     record RaftCall(Address from, PeerMessage message) implements Request<RaftAnswer> {}
 
     record RaftAnswer(@Nullable PeerMessage reply) {}

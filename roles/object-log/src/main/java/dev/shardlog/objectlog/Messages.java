@@ -2,6 +2,7 @@ package dev.shardlog.objectlog;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** What an {@link ObjectBackend} says to a service. */
@@ -14,6 +15,7 @@ final class Messages {
      * @param blocks joined blocks of any segments, each segment's in order
      * @param closed segments whose appenders have closed
      */
+    @WireName("objects.upload-blocks")
     record UploadBlocks(long incarnation, byte[] blocks, List<SegmentId> closed) implements Request<Progress> {}
 
     /**
@@ -26,6 +28,7 @@ final class Messages {
     record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded) {}
 
     /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
+    @WireName("objects.seal-uploads")
     record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}
 
     /** Where a sealed segment stops. */
@@ -33,12 +36,14 @@ final class Messages {
         static final Tail DEAD = new Tail(-1);
     }
 
+    @WireName("objects.read-uploads")
     record ReadUploads(long incarnation, SegmentId segment, long offset, long limit, int maxBytes)
             implements Request<Blocks> {}
 
     record Blocks(byte[] joined) {}
 
     /** Answered at once, whatever the store does. */
+    @WireName("objects.probe-uploader")
     record ProbeUploader() implements Request<Pulse> {}
 
     /** @param stalled whether the service has been unable to store anything for seconds */

@@ -2,6 +2,7 @@ package dev.shardlog.objectstore;
 
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ final class Messages {
     private Messages() {}
 
     /** Asks how a node stands. */
+    @WireName("store.hello")
     record StoreHello() implements Request<Standing> {}
 
     /**
@@ -21,12 +23,15 @@ final class Messages {
     record Standing(long token, boolean caughtUp, boolean blank, long clock, long horizon) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
+    @WireName("store.write")
     record StoreWrite(long token, List<Entry> entries, byte[] contents) implements Request<Done> {}
 
     /** Makes a node hold these entries or newer ones, fetching the objects that it lacks. */
+    @WireName("store.adopt")
     record StoreAdopt(long token, List<Entry> entries) implements Request<Done> {}
 
     /** Asks a node that is caught up for its entries, on behalf of a client. */
+    @WireName("store.lookup")
     record StoreLookup(long token, Span span) implements Request<Page> {}
 
     /**
@@ -35,6 +40,7 @@ final class Messages {
      * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
      * @param own narrows the answer to the asker's keys in a stretch; null from the first release
      */
+    @WireName("store.scan")
     record StoreScan(
             long recoveringRun, Span span, @Nullable Summary own) implements Request<Page> {}
 
@@ -49,6 +55,7 @@ final class Messages {
     record Page(Standing standing, long floor, List<Entry> entries, boolean truncated, boolean same) {}
 
     /** Reads part of one version of an object. */
+    @WireName("store.fetch")
     record StoreFetch(Entry entry, int offset, int length) implements Request<Fetched> {}
 
     /**

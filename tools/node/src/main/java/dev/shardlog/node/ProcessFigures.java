@@ -38,6 +38,6 @@ final class ProcessFigures {
         Map<String, Long> figures = new TreeMap<>(now.figures());
         figures.put(Condition.CPU_MICROS, cpuMicros);
         tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
-        presence.report(new Condition(now.waitingFor(), figures));
+        presence.report(new Condition(now.waitingFor(), figures, now.problems()));
     }
 }

@@ -15,6 +15,7 @@ import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -36,6 +37,7 @@ class TlsTest {
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
 
+    @WireName("test.echo")
     record Echo(byte[] bytes) implements Request<byte[]>, Request.FromClient {}
 
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();

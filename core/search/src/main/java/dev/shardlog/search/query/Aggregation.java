@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
     /** The most buckets of a reply, and of one indexer's part in it. */
     public static final int MAX_BUCKETS = 65_535;
 
-    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
     public sealed interface Shape {}
 
     /**
@@ -22,6 +23,7 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
      * @param candidates how many buckets each indexer returns at first
      * @param thoroughCandidates how many it returns if those did not settle the answer
      */
+    @WireName("Terms")
     public record Terms(
             Column column,
             @Nullable Key missing,
@@ -78,6 +80,7 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
     }
 
     /** A bucket for each span, with the span's place in the list as its key. */
+    @WireName("Ranges")
     public record Ranges(Column column, @Nullable Key missing, List<Span> spans, boolean keyed) implements Shape {}
 
     /** It includes {@code from} but not {@code to}. An open end is infinite. */
@@ -88,6 +91,7 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
      *
      * @param least where empty buckets start at the latest; infinite if it is not given, as is {@code greatest}
      */
+    @WireName("Histogram")
     public record Histogram(
             Column column,
             @Nullable Key missing,
@@ -104,9 +108,11 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
     }
 
     /** One bucket, for the query in this slot of {@link Search.Scope#filters}. */
+    @WireName("Filter")
     public record Filter(int slot) implements Shape {}
 
     /** @param figure null for all of them */
+    @WireName("Metric")
     public record Metric(
             Column column, @Nullable Key missing, @Nullable Figure figure) implements Shape {}
 

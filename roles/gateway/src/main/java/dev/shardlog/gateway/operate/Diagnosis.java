@@ -138,8 +138,11 @@ final class Diagnosis {
             if (!node.liveness().equals(UP)) {
                 reasons.add(
                         node.name() + (node.liveness().equals(ABSENT) ? " has not joined" : " is " + node.liveness()));
-            } else if (!node.waitingFor().isEmpty()) {
-                reasons.add(node.name() + " waits: " + node.waitingFor());
+            } else {
+                if (!node.waitingFor().isEmpty()) {
+                    reasons.add(node.name() + " waits: " + node.waitingFor());
+                }
+                condition(node.name()).problems().forEach(problem -> reasons.add(node.name() + ": " + problem));
             }
         }
         List<Integer> exposed = shardsWhere(this::isShortOfCopies);

@@ -1,11 +1,12 @@
 package dev.shardlog.bench.metrics;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** A measurement, in a form in which the parts of a run can be merged exactly. NaN means that nothing was measured. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Figure {
     double value();
 
@@ -13,6 +14,7 @@ public sealed interface Figure {
     Figure merge(Figure other);
 
     /** The greatest that any part saw. */
+    @WireName("Worst")
     record Worst(double value) implements Figure {
         @Override
         public Figure merge(Figure other) {
@@ -21,6 +23,7 @@ public sealed interface Figure {
     }
 
     /** The sum over the parts. */
+    @WireName("Total")
     record Total(double value) implements Figure {
         @Override
         public Figure merge(Figure other) {
@@ -29,6 +32,7 @@ public sealed interface Figure {
     }
 
     /** One sum divided by another. */
+    @WireName("Ratio")
     record Ratio(double dividend, double divisor) implements Figure {
         @Override
         public double value() {
@@ -42,6 +46,7 @@ public sealed interface Figure {
     }
 
     /** A quantile of all parts' waits together, in the worst of some periods. */
+    @WireName("Quantile")
     record Quantile(double fraction, List<Spread> periods) implements Figure {
         @Override
         public double value() {

@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Wire;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -48,10 +49,10 @@ record ImpairedNetwork(Loop loop, Network real, Supplier<Impairment> impairment)
         }
     }
 
-    /** Each backend keeps its messages to itself, and names its seal {@code Seal...}. */
+    /** Each backend keeps its messages to itself, and names its seal {@code <backend>.seal-...}. */
     private static boolean endsASegment(Request<?> request) {
         return request instanceof MetadataProtocol.CommitCommand commit
                 ? commit.command() instanceof Command.Extend || commit.command() instanceof Command.Fence
-                : request.getClass().getSimpleName().startsWith("Seal");
+                : Wire.nameOf(request.getClass()).contains(".seal-");
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -15,8 +16,10 @@ import org.junit.jupiter.api.Test;
 class ImpairedNetworkTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    @WireName("test.ping")
     record Ping() implements Request<Done> {}
 
+    @WireName("test.seal-it")
     record SealIt() implements Request<Done> {}
 
     private final World world = new World(1);

@@ -10,15 +10,21 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
- * Makes decoding refuse a null or missing component of a record, or a null element of one, unless its type allows
+ * Names the kinds of a sealed type by their {@link WireName}, and makes decoding refuse a null or missing component of a record, or a null element of one, unless its type allows
  * that. So decoded records keep the promise that the compiler checks for all others. A component that older data lacks says what
  * stands in for it with {@link JsonSetter}.
  */
-public final class NullRules extends JacksonAnnotationIntrospector {
+public final class WireRules extends JacksonAnnotationIntrospector {
+    @Override
+    public @Nullable String findTypeName(MapperConfig<?> config, AnnotatedClass type) {
+        return type.getRawType().isRecord() ? Wire.nameOf(type.getRawType()) : null;
+    }
+
     @Override
     public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
         if (annotated instanceof AnnotatedParameter parameter
@@ -38,7 +44,7 @@ public final class NullRules extends JacksonAnnotationIntrospector {
         }
         AnnotatedType type = component.getAnnotatedType();
         boolean nullElements = type instanceof AnnotatedParameterizedType generic
-                && Arrays.stream(generic.getAnnotatedActualTypeArguments()).anyMatch(NullRules::isNullable);
+                && Arrays.stream(generic.getAnnotatedActualTypeArguments()).anyMatch(WireRules::isNullable);
         return JsonSetter.Value.construct(
                 isNullable(type) ? Nulls.DEFAULT : Nulls.FAIL, nullElements ? Nulls.DEFAULT : Nulls.FAIL);
     }
