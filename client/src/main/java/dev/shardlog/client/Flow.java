@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The lanes of one producer. They fail together, so that no later write overtakes one that was given up. */
 final class Flow {
     final ProducerOptions options;
-    private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final Map<Integer, ShardQueue> lanes = new HashMap<>();
     private final AtomicLong attempts = new AtomicLong();
     private final AtomicLong audits = new AtomicLong();
     private volatile @Nullable Failure failure;
@@ -19,10 +19,10 @@ final class Flow {
         this.options = options;
     }
 
-    Lane lane(Loop loop, Router router, int shard) {
-        Lane lane = lanes.get(shard);
+    ShardQueue lane(Loop loop, Router router, int shard) {
+        ShardQueue lane = lanes.get(shard);
         if (lane == null) {
-            lane = new Lane(loop, router, this, shard);
+            lane = new ShardQueue(loop, router, this, shard);
             lanes.put(shard, lane);
         }
         return lane;

@@ -52,7 +52,7 @@ public final class Router {
         final Address writer;
         final Window window;
         final Duration timeout;
-        final List<Lane.Attempt> attempts = new ArrayList<>();
+        final List<ShardQueue.Attempt> attempts = new ArrayList<>();
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
@@ -64,7 +64,7 @@ public final class Router {
             this.timeout = timeout;
         }
 
-        void add(Lane.Attempt attempt) {
+        void add(ShardQueue.Attempt attempt) {
             attempts.add(attempt);
             bytes += attempt.shipment().bytes();
             window.take(attempt);
@@ -100,11 +100,11 @@ public final class Router {
         void hear(Append.Answers answers) {
             boolean open = calls.contains(this);
             boolean logged = false;
-            List<Lane.Attempt> refused = new ArrayList<>();
+            List<ShardQueue.Attempt> refused = new ArrayList<>();
             for (int i = 0; i < answers.count(); i++) {
                 if (!answered.get(answers.entry(i))) {
                     answered.set(answers.entry(i));
-                    Lane.Attempt attempt = attempts.get(answers.entry(i));
+                    ShardQueue.Attempt attempt = attempts.get(answers.entry(i));
                     Verdict verdict = answers.verdict(i);
                     logged |= verdict == Verdict.LOGGED;
                     if (open && (verdict == Verdict.OVERLOADED || verdict == Verdict.OUT_OF_ORDER)) {
@@ -128,21 +128,21 @@ public final class Router {
             if (!calls.remove(this)) {
                 return;
             }
-            for (Lane.Attempt attempt : unanswered()) {
+            for (ShardQueue.Attempt attempt : unanswered()) {
                 release(attempt);
                 attempt.lane().failed(attempt, failure);
             }
         }
 
-        void release(Lane.Attempt attempt) {
+        void release(ShardQueue.Attempt attempt) {
             window.release(attempt);
             if (window.isWaitedFor()) {
                 flush.request();
             }
         }
 
-        List<Lane.Attempt> unanswered() {
-            List<Lane.Attempt> open = new ArrayList<>();
+        List<ShardQueue.Attempt> unanswered() {
+            List<ShardQueue.Attempt> open = new ArrayList<>();
             for (int i = answered.nextClearBit(0); i < attempts.size(); i = answered.nextClearBit(i + 1)) {
                 open.add(attempts.get(i));
             }
@@ -155,8 +155,8 @@ public final class Router {
     private final Loop loop;
     private final Network network;
     private final Trigger flush;
-    private final ArrayDeque<Lane> scheduled = new ArrayDeque<>();
-    private final Set<Lane> paused = new LinkedHashSet<>();
+    private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
+    private final Set<ShardQueue> paused = new LinkedHashSet<>();
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Address, Window> windows = new LinkedHashMap<>();
     private volatile Routes routes;
@@ -185,10 +185,10 @@ public final class Router {
         if (Arrays.equals(before.epochs(), latest.epochs()) || before.shards() == 0) {
             return;
         }
-        Set<Lane> waiting = new LinkedHashSet<>(paused);
+        Set<ShardQueue> waiting = new LinkedHashSet<>(paused);
         calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.lane())));
         windows.values().forEach(window -> waiting.addAll(window.waiting()));
-        for (Lane lane : waiting) {
+        for (ShardQueue lane : waiting) {
             if (before.epochs()[lane.shard] != latest.epochs()[lane.shard]) {
                 lane.ownerChanged();
             }
@@ -196,7 +196,7 @@ public final class Router {
     }
 
     /**
-     * Appends one request of a producer that numbers its own, and sends one at a time. It fails in a passing way after
+     * Appends one request of a producer that numbers its own, and sends one at a time. It fails transiently after
      * {@code patience}, and the caller may then send the same request again, through any node.
      */
     public CompletableFuture<List<Ack>> appendNumbered(
@@ -251,7 +251,7 @@ public final class Router {
                 || (!calls.isEmpty() && loop.hasElapsed(calls.iterator().next().sentNs, SLOW_ANSWER));
     }
 
-    void schedule(Lane lane) {
+    void schedule(ShardQueue lane) {
         if (!lane.scheduled) {
             lane.scheduled = true;
             scheduled.addLast(lane);
@@ -263,12 +263,12 @@ public final class Router {
         }
     }
 
-    void paused(Lane lane) {
+    void paused(ShardQueue lane) {
         paused.add(lane);
         lastPauseNs = loop.nowNs();
     }
 
-    void resumed(Lane lane) {
+    void resumed(ShardQueue lane) {
         paused.remove(lane);
         schedule(lane);
     }
@@ -279,23 +279,23 @@ public final class Router {
         }
         Map<Target, Call> filling = new LinkedHashMap<>();
         for (Window window : List.copyOf(windows.values())) {
-            for (Lane lane = window.letIn(); lane != null; lane = window.letIn()) {
+            for (ShardQueue lane = window.letIn(); lane != null; lane = window.letIn()) {
                 drain(lane, filling);
             }
         }
         for (int remaining = scheduled.size(); remaining > 0; remaining--) {
-            Lane lane = scheduled.removeFirst();
+            ShardQueue lane = scheduled.removeFirst();
             lane.scheduled = false;
             drain(lane, filling);
         }
         filling.values().forEach(Call::send);
     }
 
-    private void drain(Lane lane, Map<Target, Call> filling) {
+    private void drain(ShardQueue lane, Map<Target, Call> filling) {
         Routes current = routes;
         int owner = current.owners()[lane.shard];
         if (owner < 0) {
-            Lane.Attempt attempt = lane.next();
+            ShardQueue.Attempt attempt = lane.next();
             if (attempt != null) {
                 lane.failed(attempt, Failure.retryable("shard " + lane.shard + " has no writer yet"));
             }
@@ -305,7 +305,7 @@ public final class Router {
         Window window = windows.computeIfAbsent(writer, unseen -> new Window(current.shards()));
         Target target = new Target(owner, lane.flow.options.timeout());
         while (window.admits(lane)) {
-            Lane.Attempt attempt = lane.next();
+            ShardQueue.Attempt attempt = lane.next();
             if (attempt == null) {
                 return;
             }

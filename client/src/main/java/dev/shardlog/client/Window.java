@@ -19,7 +19,7 @@ final class Window {
     /** Shared evenly on top of that, so that shards which are stuck do not stop the others. */
     private static final int RESERVE_BYTES = 8 << 20;
 
-    private record Turn(Lane lane, long sinceNs) {}
+    private record Turn(ShardQueue lane, long sinceNs) {}
 
     /** One shard's part of the window, and its lanes that wait for more. */
     private static final class Share {
@@ -29,7 +29,7 @@ final class Window {
 
     private final @Nullable Share[] shares;
     private final List<Share> waitedFor = new ArrayList<>();
-    private final Set<Lane> waiting = new HashSet<>();
+    private final Set<ShardQueue> waiting = new HashSet<>();
     private long unansweredBytes;
     /** When something was last logged, and when its call was sent. */
     private long loggedNs = Long.MIN_VALUE;
@@ -40,7 +40,7 @@ final class Window {
         this.shares = new Share[shards];
     }
 
-    boolean admits(Lane lane) {
+    boolean admits(ShardQueue lane) {
         return admits(shareOf(lane));
     }
 
@@ -48,15 +48,15 @@ final class Window {
         return unansweredBytes < BYTES || share.unansweredBytes * shares.length < RESERVE_BYTES;
     }
 
-    void take(Lane.Attempt attempt) {
+    void take(ShardQueue.Attempt attempt) {
         count(attempt, attempt.shipment().bytes());
     }
 
-    void release(Lane.Attempt attempt) {
+    void release(ShardQueue.Attempt attempt) {
         count(attempt, -attempt.shipment().bytes());
     }
 
-    private void count(Lane.Attempt attempt, long bytes) {
+    private void count(ShardQueue.Attempt attempt, long bytes) {
         unansweredBytes += bytes;
         shareOf(attempt.lane()).unansweredBytes += bytes;
     }
@@ -72,7 +72,7 @@ final class Window {
     }
 
     /** {@code sinceNs} is when the lane was given what it has to send next. */
-    void keepWaiting(Lane lane, long sinceNs) {
+    void keepWaiting(ShardQueue lane, long sinceNs) {
         if (waiting.add(lane)) {
             Share share = shareOf(lane);
             if (share.turns.isEmpty()) {
@@ -86,7 +86,7 @@ final class Window {
         return !waitedFor.isEmpty();
     }
 
-    List<Lane> waiting() {
+    List<ShardQueue> waiting() {
         return waitedFor.stream()
                 .flatMap(share -> share.turns.stream())
                 .map(Turn::lane)
@@ -95,7 +95,7 @@ final class Window {
 
     /** Of the waiting lanes for which there is room, the one with the oldest writes. */
     @Nullable
-    Lane letIn() {
+    ShardQueue letIn() {
         Share best = null;
         long oldestNs = Long.MAX_VALUE;
         for (Share share : waitedFor) {
@@ -107,7 +107,7 @@ final class Window {
         if (best == null) {
             return null;
         }
-        Lane lane = best.turns.remove().lane();
+        ShardQueue lane = best.turns.remove().lane();
         waiting.remove(lane);
         if (best.turns.isEmpty()) {
             waitedFor.remove(best);
@@ -115,7 +115,7 @@ final class Window {
         return lane;
     }
 
-    private Share shareOf(Lane lane) {
+    private Share shareOf(ShardQueue lane) {
         Share share = shares[lane.shard];
         if (share == null) {
             share = new Share();

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * One node's base URL, and whether it answers.
  *
  * <p>A slow request proves nothing about its node, so it only prompts a cheap probe. If the probe goes unanswered too,
- * the node is hung: its requests fail at once, and it is shunned until a later probe succeeds.
+ * the node is hung: its requests fail at once, and it is suspected until a later probe succeeds.
  */
 final class Endpoint {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ final class Endpoint {
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile long heardNs = System.nanoTime();
     private volatile long probedNs = heardNs - PROBE_GAP_NS;
-    private volatile boolean shunned;
+    private volatile boolean suspects;
 
     Endpoint(HttpClient http, URI url, String token) {
         if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
@@ -52,12 +52,12 @@ final class Endpoint {
         this.authorization = "Bearer " + token;
     }
 
-    /** Whether the node is worth a request. Asking about a shunned node also checks whether it is back. */
+    /** Whether the node is worth a request. Asking about a suspected node also checks whether it is back. */
     boolean usable() {
-        if (shunned) {
+        if (suspects) {
             probe();
         }
-        return !shunned && !(probing.get() && System.nanoTime() - probedNs > PROBE_GAP_NS);
+        return !suspects && !(probing.get() && System.nanoTime() - probedNs > PROBE_GAP_NS);
     }
 
     HttpRequest.Builder request(String path) {
@@ -83,11 +83,11 @@ final class Endpoint {
             unanswered.remove(answer);
             if (error == null) {
                 heardNs = System.nanoTime();
-                shunned = false;
+                suspects = false;
                 return response;
             }
             exchange.cancel(true);
-            shunned = true;
+            suspects = true;
             throw failure(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
         });
     }
@@ -129,9 +129,9 @@ final class Endpoint {
         probedNs = startedNs;
         http.sendAsync(request("/").timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding())
                 .whenComplete((response, error) -> {
-                    shunned = error != null && heardNs - startedNs < 0;
+                    suspects = error != null && heardNs - startedNs < 0;
                     probing.set(false);
-                    if (shunned) {
+                    if (suspects) {
                         unanswered.forEach(answer -> answer.completeExceptionally(new TimeoutException()));
                     }
                 });

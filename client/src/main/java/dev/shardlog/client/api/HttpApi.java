@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
  * The cluster's HTTP API, with one method per endpoint. It is thread-safe.
  *
  * <p>Requests are spread over the nodes that answer. One that is safe to repeat moves on to another node after a
- * passing failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. Every future
+ * transient failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. Every future
  * fails with a {@link Failure}; {@link #await} unwraps it.
  */
 public final class HttpApi implements AutoCloseable {
@@ -139,8 +139,8 @@ public final class HttpApi implements AutoCloseable {
         return json("POST", "/_log/switch/" + action, body, PlanList.PlanView.class);
     }
 
-    public CompletableFuture<DeedList> history() {
-        return json("GET", "/_log/history", null, DeedList.class);
+    public CompletableFuture<HistoryList> history() {
+        return json("GET", "/_log/history", null, HistoryList.class);
     }
 
     public CompletableFuture<Done> excludeFromFallback(String backend, boolean excluded) {
@@ -155,7 +155,7 @@ public final class HttpApi implements AutoCloseable {
     public CompletableFuture<Health> healthOrRed() {
         return health().exceptionally(error -> {
             Failure failure = Failure.of(error);
-            if (!failure.isPassing()) {
+            if (!failure.isTransient()) {
                 throw failure;
             }
             return new Health(Health.Color.RED, List.of(failure.getMessage()));
@@ -300,12 +300,12 @@ public final class HttpApi implements AutoCloseable {
 
     private CompletableFuture<byte[]> send(Call call) {
         List<Endpoint> usable = new ArrayList<>();
-        List<Endpoint> shunned = new ArrayList<>();
-        endpoints.forEach(endpoint -> (endpoint.usable() ? usable : shunned).add(endpoint));
+        List<Endpoint> suspects = new ArrayList<>();
+        endpoints.forEach(endpoint -> (endpoint.usable() ? usable : suspects).add(endpoint));
         int first = turn.getAndIncrement();
         Collections.rotate(usable, -first);
-        Collections.rotate(shunned, -first);
-        usable.addAll(shunned);
+        Collections.rotate(suspects, -first);
+        usable.addAll(suspects);
         return attempt(call, usable, MAX_ANSWERED_ATTEMPTS);
     }
 
@@ -332,7 +332,7 @@ public final class HttpApi implements AutoCloseable {
                         return completedFuture(response.body());
                     }
                     Failure refusal = ApiError.failureOf(response.statusCode(), response.body());
-                    boolean again = refusal.isPassing() && call.repeatable() && refusalsLeft > 1;
+                    boolean again = refusal.isTransient() && call.repeatable() && refusalsLeft > 1;
                     return again && !rest.isEmpty() && rest.getFirst().usable()
                             ? attempt(call, rest, refusalsLeft - 1)
                             : CompletableFuture.<byte[]>failedFuture(refusal);

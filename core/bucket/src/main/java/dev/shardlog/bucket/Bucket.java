@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One cluster's part of an S3 bucket. Futures complete on the caller's loop, within a bounded time.
  *
- * <p>Each call is one attempt. After a passing {@link Failure}, a put or a delete may have happened, or may still
+ * <p>Each call is one attempt. After a transient {@link Failure}, a put or a delete may have happened, or may still
  * happen much later. A key is only ever put with one content. Reads and listings see every put and delete that
  * completed before they began, but a listing of several pages is no snapshot.
  */

@@ -59,10 +59,10 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final String root;
     private final Duration timeout;
     private final Route route;
-    private final Steering steering;
+    private final EndpointSelector steering;
     private final boolean[] probing;
-    private final Lane general;
-    private volatile Lane uploads;
+    private final CallPool general;
+    private volatile CallPool uploads;
     private int calls;
     private String lastComplaint = "";
     private volatile boolean closed;
@@ -83,9 +83,9 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         this.config = config;
         this.root = cluster + "/";
         int endpoints = config.endpoints().size();
-        this.steering = new Steering(endpoints, loop.random().nextInt(endpoints));
+        this.steering = new EndpointSelector(endpoints, loop.random().nextInt(endpoints));
         this.probing = new boolean[endpoints];
-        this.general = new Lane("s3-calls", config, MAX_CALLS, timeout);
+        this.general = new CallPool("s3-calls", config, MAX_CALLS, timeout);
         this.uploads = general;
         loop.execute(() -> {
             // The SDK takes some hundreds of milliseconds to load what a first call needs.
@@ -99,7 +99,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
      * one small object, rehearses, and keeps about this many connections open. Any thread may call, once.
      */
     public void keepWarm(int connections) {
-        uploads = new Lane("s3-uploads", config, MAX_CALLS, timeout);
+        uploads = new CallPool("s3-uploads", config, MAX_CALLS, timeout);
         Runnable touch = () -> {
             for (int connection = 0; connection < connections; connection++) {
                 loop.detach(touchUploads());
@@ -225,7 +225,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private <T> CompletableFuture<T> call(
-            Lane lane, int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
+            CallPool lane, int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
         if (closed) {
             return failedFuture(Failure.retryable("the bucket's client is closed"));
         }
@@ -247,7 +247,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         }
         Failure failure = S3Errors.classify(
                 "bucket " + config.name() + " at " + config.endpoints().get(endpoint), cause);
-        if (!failure.isPassing() && !failure.kind().name().equals(lastComplaint)) {
+        if (!failure.isTransient() && !failure.kind().name().equals(lastComplaint)) {
             lastComplaint = failure.kind().name();
             LOG.error("{}", failure.getMessage());
         }
@@ -259,7 +259,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     public void close() {
         if (!closed) {
             closed = true;
-            Stream.of(general, uploads).distinct().forEach(Lane::close);
+            Stream.of(general, uploads).distinct().forEach(CallPool::close);
         }
     }
 }

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 public final class BackendRegistry implements Registry {
     private final Metadata metadata;
     private final String backend;
-    private final Lineup lineup = new Lineup();
+    private final ShardOrder lineup = new ShardOrder();
     private Map<String, Member> listed = Map.of();
     private List<Server> servers = List.of();
 
@@ -50,8 +50,8 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
-    public double station(int shard) {
-        return lineup.station(shard, metadata.state().shards());
+    public double rank(int shard) {
+        return lineup.rank(shard, metadata.state().shards());
     }
 
     @Override

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param order the latest switch order
  * @param fences the runs of object-log services that may confirm nothing more
  * @param plans that of the latest order, after those of earlier ones that were unfinished when it came
- * @param history the latest deeds of operators, oldest first
+ * @param history the latest events of operators, oldest first
  */
 public record ClusterState(
         long version,
@@ -34,7 +34,7 @@ public record ClusterState(
         NavigableSet<Long> fences,
         NavigableMap<String, Stored> values,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Plan> plans,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Deed> history) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<HistoryEvent> history) {
     /**
      * Identifies a switch order.
      *

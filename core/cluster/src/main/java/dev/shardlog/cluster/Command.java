@@ -52,7 +52,7 @@ public sealed interface Command {
             for (int number = 0; number < settings.shards(); number++) {
                 draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, number, List.of()));
             }
-            Replicas.deal(draft, indexerZones);
+            ReplicaAssignment.deal(draft, indexerZones);
         }
     }
 
@@ -115,7 +115,7 @@ public sealed interface Command {
         @Override
         public void applyTo(Draft draft) {
             if (draft.before.shard(partition).replicas().equals(from)) {
-                Replicas.place(
+                ReplicaAssignment.place(
                         draft,
                         draft.before.shards().stream()
                                 .filter(shard -> shard.partition() == partition)

@@ -19,7 +19,7 @@ public final class Draft {
     ClusterState.Order order;
     List<Plan> plans;
     Command.@Nullable Signed signature;
-    private List<Deed> history;
+    private List<HistoryEvent> history;
     private @Nullable NavigableMap<String, BackendSpec> backends;
     private @Nullable NavigableMap<String, Member> members;
     private @Nullable List<Shard> shards;
@@ -80,9 +80,9 @@ public final class Draft {
     /** Adds to the history, if the command is signed. Call it only for a real change, so that a resend adds nothing. */
     void note(long orderVersion, String what) {
         if (signature != null) {
-            Deed deed = new Deed(signature.atMicros(), signature.by(), orderVersion, what);
-            history = Stream.concat(history.stream(), Stream.of(deed))
-                    .skip(Math.max(0, history.size() + 1 - Deed.KEPT))
+            HistoryEvent event = new HistoryEvent(signature.atMicros(), signature.by(), orderVersion, what);
+            history = Stream.concat(history.stream(), Stream.of(event))
+                    .skip(Math.max(0, history.size() + 1 - HistoryEvent.KEPT))
                     .toList();
         }
     }

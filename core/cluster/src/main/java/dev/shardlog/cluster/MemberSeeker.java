@@ -94,7 +94,7 @@ final class MemberSeeker {
         private void refused(int member, int attempt, Failure failure) {
             unanswered[member]--;
             lastRefusal = ": " + failure.getMessage();
-            if (!failure.isPassing()) {
+            if (!failure.isTransient()) {
                 next.cancel();
                 result.completeExceptionally(failure);
             } else if (attempt == attempts && !result.isDone()) {

@@ -19,7 +19,7 @@ public interface Metadata {
     CompletableFuture<ClusterState> commit(Command command);
 
     /**
-     * Returns a state that reflects every command committed before this call, or fails in a passing way within about
+     * Returns a state that reflects every command committed before this call, or fails transiently within about
      * two seconds. Calls made close together share one round trip.
      */
     CompletableFuture<ClusterState> sync();

@@ -61,7 +61,7 @@ public final class MetadataClient implements Metadata {
     private final StateCopy copy;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
-    private long shunsRelayUntilNs;
+    private long avoidsRelayUntilNs;
     private String name = "";
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
@@ -100,7 +100,7 @@ public final class MetadataClient implements Metadata {
         this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
         this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
         this.sibling = sibling;
-        this.shunsRelayUntilNs = loop.nowNs();
+        this.avoidsRelayUntilNs = loop.nowNs();
         this.copy = new StateCopy(loop);
         copy.onChange(this::noticeMembers);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
@@ -248,21 +248,21 @@ public final class MetadataClient implements Metadata {
                 network.call(from, new RelayCommands(state().version()), MetadataProtocol.POLL_HOLD.plus(PATIENCE))
                         .whenComplete((delta, error) -> {
                             if (error != null || !copy.apply(delta)) {
-                                shunRelay();
+                                avoidRelay();
                             }
                         }),
                 this::follow);
     }
 
     private @Nullable Address trustedRelay() {
-        if (loop.nowNs() - shunsRelayUntilNs < 0) {
+        if (loop.nowNs() - avoidsRelayUntilNs < 0) {
             return null;
         }
         return sibling == null ? relay : sibling.relay;
     }
 
-    private void shunRelay() {
-        shunsRelayUntilNs = loop.nowNs() + SHUN_RELAY_FOR.toNanos();
+    private void avoidRelay() {
+        avoidsRelayUntilNs = loop.nowNs() + SHUN_RELAY_FOR.toNanos();
     }
 
     /** The version after which the leader's answer should carry the commands. */
@@ -278,7 +278,7 @@ public final class MetadataClient implements Metadata {
         noteAnswer();
         return loop.within(RELAY_PATIENCE, "the relay", copy.reaching(delta.version()))
                 .exceptionallyCompose(late -> {
-                    shunRelay();
+                    avoidRelay();
                     return leader.call(new SyncState(state().version())).thenCompose(full -> absorb(full, leader));
                 });
     }

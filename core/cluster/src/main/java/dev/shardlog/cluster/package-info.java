@@ -7,7 +7,7 @@
  * is also the delta.
  *
  * <p>A command changes a {@code Draft}, by the rules of {@code Roster} (who is a {@code Member}), {@code Ownership}
- * (which writer has a {@code Shard}), {@code Replicas} (which indexers hold it) and {@code Plans} (how an order is
+ * (which writer has a {@code Shard}), {@code ReplicaAssignment} (which indexers hold it) and {@code Plans} (how an order is
  * carried out).
  *
  * <p>On a node, {@code MetadataClient} keeps a {@code StateCopy}, fed by the members or by the relay that the

@@ -79,7 +79,7 @@ class PlansTest {
 
         assertThat(targets()).isEqualTo("bbaa");
         assertThat(state.history())
-                .extracting(Deed::what)
+                .extracting(HistoryEvent::what)
                 .containsExactly("ordered 4 shards to b in 4 waves", "paused", "resumed", "paused");
     }
 
@@ -89,11 +89,11 @@ class PlansTest {
             order("b", ONE_BY_ONE, 2 * plan, 2 * plan + 1);
         }
         assertThatThrownBy(() -> order("b", ONE_BY_ONE, 18, 19)).hasMessageContaining("8 switches are unfinished");
-        for (int round = 0; round < Deed.KEPT; round++) {
+        for (int round = 0; round < HistoryEvent.KEPT; round++) {
             order(round % 2 == 0 ? "b" : "c", Pacing.AT_ONCE, 19);
         }
         assertThat(state.plans()).hasSize(Plans.MAX_UNFINISHED + 1);
-        assertThat(state.history()).hasSize(Deed.KEPT);
+        assertThat(state.history()).hasSize(HistoryEvent.KEPT);
         assertThat(state.history().getLast().order()).isEqualTo(state.order().version());
     }
 }

@@ -34,7 +34,7 @@ final class Caller extends Connection {
 
     private final EventLoop loop;
     private final Handshake handshake;
-    private final Clients clients;
+    private final ClientConnections clients;
     private @Nullable Principal client;
     private final Challenge challenge;
     private final Map<String, Service<?, ?>> services;
@@ -45,7 +45,7 @@ final class Caller extends Connection {
     Caller(
             EventLoop loop,
             Handshake handshake,
-            Clients clients,
+            ClientConnections clients,
             Map<String, Service<?, ?>> services,
             Backlog.Share backlog) {
         super(loop);

@@ -217,7 +217,7 @@ final class Peer {
             line = null;
             redialAtNs = loop.nowNs() + redialGapNs;
             redialGapNs = Math.min(2 * redialGapNs, LAST_REDIAL_NS);
-            if (!why.isPassing() && dialer.asNode() && !warned) {
+            if (!why.isTransient() && dialer.asNode() && !warned) {
                 warned = true;
                 LOG.warn("cannot talk to {}: {}", address, why.getMessage());
             }

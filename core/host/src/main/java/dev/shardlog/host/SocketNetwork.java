@@ -21,14 +21,14 @@ import java.util.function.Consumer;
 public final class SocketNetwork implements Network {
     private final EventLoop loop;
     private final Peer.Dialer dialer;
-    private final Clients clients;
+    private final ClientConnections clients;
     private final Map<Address, Peer> peers = new HashMap<>();
     private final Map<String, Caller.Service<?, ?>> services = new ConcurrentHashMap<>();
 
     /** Until {@link #listen} it only makes calls. */
     public SocketNetwork(EventLoop loop, Credentials credentials) {
         this.loop = loop;
-        this.clients = new Clients(credentials::identify);
+        this.clients = new ClientConnections(credentials::identify);
         this.dialer = new Peer.Dialer(
                 loop,
                 credentials.tls(),

@@ -4,6 +4,6 @@ import dev.shardlog.runtime.Principal;
 
 /** Knows the clients' tokens. */
 public interface Tokens {
-    /** Throws a {@code DENIED} failure for a wrong token, and a passing one if this node cannot tell yet. */
+    /** Throws a {@code DENIED} failure for a wrong token, and a transient one if this node cannot tell yet. */
     Principal identify(String token);
 }

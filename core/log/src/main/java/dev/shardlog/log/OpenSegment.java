@@ -78,8 +78,8 @@ final class OpenSegment implements Loglet.Listener {
         return bytes;
     }
 
-    long headwayNs() {
-        return appender.headwayNs();
+    long progressNs() {
+        return appender.progressNs();
     }
 
     boolean isFull() {

@@ -315,9 +315,9 @@ public final class ShardLog {
         return requireNonNull(current).durableLength() < current.appendedLength();
     }
 
-    /** The open segment's {@link Loglet.Appender#headwayNs}. */
-    public long headwayNs() {
-        return requireNonNull(current).headwayNs();
+    /** The open segment's {@link Loglet.Appender#progressNs}. */
+    public long progressNs() {
+        return requireNonNull(current).progressNs();
     }
 
     /** How long the oldest batch that is not released has been with the backend. */

@@ -42,7 +42,7 @@ public interface Loglet {
          * When the servers that have to confirm this segment last got on with this node's appends, to any segment, by
          * the loop's clock; {@link Long#MIN_VALUE} if that is not known. It tells a long queue from a dead backend.
          */
-        default long headwayNs() {
+        default long progressNs() {
             return Long.MIN_VALUE;
         }
 
@@ -62,14 +62,14 @@ public interface Loglet {
      * Seals the segment, and returns an offset at the edge of a block such that every block that was or ever will be
      * confirmed lies below it, whoever restarts with whatever disk. Every block below it is durable, by repair if need
      * be. Anyone may call it, any number of times and while earlier calls are open, even before the first append. Two
-     * calls may differ on unconfirmed blocks. While it cannot tell, it fails in a passing way and says what it waits for.
+     * calls may differ on unconfirmed blocks. While it cannot tell, it fails transiently and says what it waits for.
      */
     CompletableFuture<Long> findTail();
 
     /**
      * Returns consecutive blocks, starting with the one that covers {@code offset}: at least one, none that starts at
      * or after {@code limit}, and little more than {@code maxBytes}. The caller knows that all below {@code limit} is
-     * durable, so a missing or damaged block is a passing failure, or {@code GONE} if the segment is dead.
+     * durable, so a missing or damaged block is a transient failure, or {@code GONE} if the segment is dead.
      */
     CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes);
 }

@@ -37,7 +37,7 @@ public interface Registry {
      * A point from 0 up to 1. The shards are spaced evenly, and those of one writer lie together, so it may shift when
      * any shard changes owner.
      */
-    double station(int shard);
+    double rank(int shard);
 
     Fate fate(SegmentId segment);
 
@@ -59,6 +59,6 @@ public interface Registry {
     /** Stores a permanent fence against a run of a server. */
     CompletableFuture<Done> fence(long incarnation);
 
-    /** Sees every fence stored before this call began, or fails in a passing way. Calls are batched. */
+    /** Sees every fence stored before this call began, or fails transiently. Calls are batched. */
     CompletableFuture<Boolean> isFenced(long incarnation);
 }

@@ -68,7 +68,7 @@ public final class LogReader {
 
     /**
      * Returns released writes from {@code from} on, or an empty page if there are none after {@code wait}. It fails with
-     * {@code GONE} below the head, and in a passing way while the writes cannot be reached. It never skips.
+     * {@code GONE} below the head, and transiently while the writes cannot be reached. It never skips.
      *
      * @param labelled whether the page must name its segment; such a read also waits for a link in flight
      */

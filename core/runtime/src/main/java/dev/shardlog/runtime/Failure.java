@@ -89,7 +89,7 @@ public final class Failure extends RuntimeException {
     }
 
     /** Whether sending the same request again can help. */
-    public boolean isPassing() {
+    public boolean isTransient() {
         return kind == Kind.RETRYABLE || kind == Kind.OVERLOADED || kind == Kind.UNKNOWN;
     }
 

@@ -97,7 +97,7 @@ public interface Loop extends Executor {
         return result;
     }
 
-    /** Repeats an attempt, with a pause between, while it fails in a passing way and is still {@code wanted}. */
+    /** Repeats an attempt, with a pause between, while it fails transiently and is still {@code wanted}. */
     default <T> CompletableFuture<T> retry(
             Duration pause, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt) {
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -105,7 +105,7 @@ public interface Loop extends Executor {
             @Override
             public void run() {
                 when(attempt.get(), result::complete, failure -> {
-                    if (failure.isPassing() && wanted.getAsBoolean()) {
+                    if (failure.isTransient() && wanted.getAsBoolean()) {
                         schedule(pause, this);
                     } else {
                         result.completeExceptionally(failure);

@@ -11,10 +11,10 @@ public final class Offload {
     private static final int INLINE_BYTES = 16 << 10;
     private static final int LANES = 4;
 
-    private final Lanes lanes;
+    private final WorkerPool lanes;
 
     public Offload(Loop loop) {
-        this.lanes = new Lanes(loop, "offload", LANES);
+        this.lanes = new WorkerPool(loop, "offload", LANES);
     }
 
     /** Completes on the loop. A task handles about {@code bytes} bytes, and must not touch the loop's state. */

@@ -9,7 +9,7 @@
  * <p>An expected error is a {@link dev.shardlog.runtime.Failure}. Any other exception that reaches the loop stops the
  * node.
  *
- * <p>The rest is built on those: a {@code Trigger} forms batches, {@code Lanes} and {@code Offload} spread work over
+ * <p>The rest is built on those: a {@code Trigger} forms batches, {@code WorkerPool} and {@code Offload} spread work over
  * workers, and {@code Wire} encodes messages.
  */
 package dev.shardlog.runtime;

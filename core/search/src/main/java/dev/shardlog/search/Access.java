@@ -54,7 +54,7 @@ final class Access {
                 .handle((state, error) -> new View(metadata.state(), error == null));
     }
 
-    /** Answers from a confirmed state, and tries again while that fails in a passing way. */
+    /** Answers from a confirmed state, and tries again while that fails transiently. */
     <T> CompletableFuture<T> read(Function<ClusterState, T> answer) {
         return begin().thenCompose(ready -> persist(() -> metadata.sync().thenApply(answer)));
     }
@@ -75,7 +75,7 @@ final class Access {
     }
 
     <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {
-        return persist(Replicas.PATIENCE, attempt);
+        return persist(ReplicaSelector.PATIENCE, attempt);
     }
 
     <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {

@@ -43,7 +43,7 @@ public final class DocumentClient {
         return access.begin()
                 // A replica knows from the log whether an index is still there, so most gets need no metadata.
                 .thenCompose(state -> Names.isAlias(state, name)
-                        ? completedFuture(new Messages.Found(false, null, 0))
+                        ? completedFuture(new IndexerMessages.Found(false, null, 0))
                         : gets.get(name, id))
                 .thenCompose(found -> found.indexExists()
                         ? completedFuture(new Got(name, found.document()))

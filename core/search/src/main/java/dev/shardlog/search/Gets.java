@@ -25,32 +25,33 @@ final class Gets {
     private record Seen(long tail, boolean quiet) {}
 
     private final Access access;
-    private final Replicas replicas;
+    private final ReplicaSelector replicas;
     private final Map<String, Round> rounds = new HashMap<>();
     private final Map<Integer, Seen> seen = new HashMap<>();
 
     Gets(Access access, Network network) {
         this.access = access;
-        this.replicas = new Replicas(access.loop, network, access.metadata);
+        this.replicas = new ReplicaSelector(access.loop, network, access.metadata);
     }
 
-    CompletableFuture<Messages.Found> get(String index, String id) {
+    CompletableFuture<IndexerMessages.Found> get(String index, String id) {
         WriteRules.checkIndex(index);
         int shard = Write.shardOf(index, id, access.metadata.state().shards().size());
         CompletableFuture<Long> confirmed = access.persist(() -> tailOf(shard));
         Seen last = seen.get(shard);
-        CompletableFuture<Messages.Found> early =
-                last != null && last.quiet() ? ask(new Messages.GetDocument(shard, last.tail(), index, id)) : null;
+        CompletableFuture<IndexerMessages.Found> early = last != null && last.quiet()
+                ? ask(new IndexerMessages.GetDocument(shard, last.tail(), index, id))
+                : null;
         return confirmed.thenCompose(tail -> {
             seen.put(shard, new Seen(tail, last != null && last.tail() == tail));
-            Messages.GetDocument get = new Messages.GetDocument(shard, tail, index, id);
+            IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(shard, tail, index, id);
             return early == null
                     ? ask(get)
                     : early.thenCompose(found -> found.applied() >= tail ? completedFuture(found) : ask(get));
         });
     }
 
-    private CompletableFuture<Messages.Found> ask(Messages.GetDocument get) {
+    private CompletableFuture<IndexerMessages.Found> ask(IndexerMessages.GetDocument get) {
         return replicas.any(access.metadata.state().shard(get.shard()).replicas(), again -> get);
     }
 

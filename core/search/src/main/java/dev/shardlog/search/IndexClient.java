@@ -36,19 +36,19 @@ import tools.jackson.databind.node.ObjectNode;
  * completed before it. An {@code expression} is a list of names, aliases and patterns.
  */
 public final class IndexClient {
-    /** Appends one numbered request, or fails in a passing way once {@code patience} is spent. */
+    /** Appends one numbered request, or fails transiently once {@code patience} is spent. */
     public interface Log {
         CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);
     }
 
     private final Access access;
     private final DocumentClient documents;
-    private final Clearer clearer;
+    private final DropFinisher clearer;
 
     public IndexClient(DocumentClient documents, Log log) {
         this.access = documents.access;
         this.documents = documents;
-        this.clearer = new Clearer(access, log);
+        this.clearer = new DropFinisher(access, log);
     }
 
     /** {@code PUT /INDEX}. */

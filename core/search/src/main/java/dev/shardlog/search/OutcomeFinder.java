@@ -21,11 +21,11 @@ final class OutcomeFinder {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Access access;
-    private final Replicas replicas;
+    private final ReplicaSelector replicas;
 
     OutcomeFinder(Access access, Network network) {
         this.access = access;
-        this.replicas = new Replicas(access.loop, network, access.metadata);
+        this.replicas = new ReplicaSelector(access.loop, network, access.metadata);
     }
 
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
@@ -68,9 +68,9 @@ final class OutcomeFinder {
     }
 
     /** @param places for each outcome of the answer, its place among the acks */
-    private record Question(List<String> replicas, Messages.GetOutcomes request, List<Integer> places) {
+    private record Question(List<String> replicas, IndexerMessages.GetOutcomes request, List<Integer> places) {
         /** Returns whether every outcome is known now. */
-        boolean take(Messages.Outcomes answer, Outcome[] into) {
+        boolean take(IndexerMessages.Outcomes answer, Outcome[] into) {
             List<Outcome> outcomes = Outcome.decode(answer.encoded());
             boolean whole = true;
             for (int i = 0; i < outcomes.size(); i++) {
@@ -96,11 +96,12 @@ final class OutcomeFinder {
                     state.shard(acks.get(places.getFirst()).shard()).replicas().stream()
                             .sorted()
                             .toList(),
-                    names -> new Question(names, new Messages.GetOutcomes(new ArrayList<>()), new ArrayList<>()));
+                    names ->
+                            new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>()), new ArrayList<>()));
             question.places.addAll(places);
             question.request
                     .partitions()
-                    .add(new Messages.Places(
+                    .add(new IndexerMessages.Places(
                             places.stream()
                                     .mapToInt(place -> acks.get(place).shard())
                                     .toArray(),

@@ -8,8 +8,8 @@ import java.util.List;
 /** Merges the hits that indexers found. */
 final class Ranking {
     /** A hit, and its place from 0 among those of its part. */
-    record Ranked(Messages.Part part, int place) {
-        Messages.Hit hit() {
+    record Ranked(IndexerMessages.Part part, int place) {
+        IndexerMessages.Hit hit() {
             return part.best().get(place);
         }
     }
@@ -20,9 +20,9 @@ final class Ranking {
      * The search's first hits. Parts take turns in a tie, or one indexer would supply every hit of every search that has no
      * scores. A hit's rank depends on nothing after it in its part, so pages fit together.
      */
-    static List<Ranked> best(Search search, List<Messages.Part> parts) {
+    static List<Ranked> best(Search search, List<IndexerMessages.Part> parts) {
         List<Ranked> all = new ArrayList<>();
-        for (Messages.Part part : parts) {
+        for (IndexerMessages.Part part : parts) {
             for (int place = 0; place < part.best().size(); place++) {
                 all.add(new Ranked(part, place));
             }
@@ -41,7 +41,7 @@ final class Ranking {
         return (int) Math.min(top, Math.ceil(mean + 3 * Math.sqrt(mean) + 1));
     }
 
-    private static int compare(Search search, Messages.Hit one, Messages.Hit other) {
+    private static int compare(Search search, IndexerMessages.Hit one, IndexerMessages.Hit other) {
         int order = search.sort().isEmpty() ? Float.compare(other.score(), one.score()) : 0;
         for (int level = 0; order == 0 && level < search.sort().size(); level++) {
             order = search.sort()

@@ -26,7 +26,7 @@ final class Refreshes {
         return stored == null ? new long[state.shards().size()] : Wire.decode(stored.bytes(), long[].class);
     }
 
-    /** One attempt to raise the floors to these tails. Losing to another refresh is a passing failure. */
+    /** One attempt to raise the floors to these tails. Losing to another refresh is a transient failure. */
     static CompletableFuture<ClusterState> raise(Metadata metadata, Map<Integer, Long> tails) {
         return metadata.sync()
                 .thenCompose(state -> {

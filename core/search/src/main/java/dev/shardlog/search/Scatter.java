@@ -25,22 +25,23 @@ import org.jspecify.annotations.Nullable;
 /** Asks one replica of every partition, in one message for all the partitions that have the same replicas. */
 final class Scatter {
     /** The partitions that have the same replicas. */
-    private record Group(List<String> replicas, List<Messages.Target> targets) {}
+    private record Group(List<String> replicas, List<IndexerMessages.Target> targets) {}
 
-    private final Replicas replicas;
+    private final ReplicaSelector replicas;
     private List<Group> groups = List.of();
     private long groupsVersion;
 
     Scatter(Loop loop, Network network, Metadata metadata) {
-        this.replicas = new Replicas(loop, network, metadata);
+        this.replicas = new ReplicaSelector(loop, network, metadata);
     }
 
     /** Completes once a replica of every partition reflects the last refresh. */
-    CompletableFuture<List<Messages.Parts>> touch(ClusterState state) {
+    CompletableFuture<List<IndexerMessages.Parts>> touch(ClusterState state) {
         return ask(
                 groups(state),
                 "",
-                (targets, again) -> new Messages.SearchPartitions(targets, Search.counting(List.of()), null, again));
+                (targets, again) ->
+                        new IndexerMessages.SearchPartitions(targets, Search.counting(List.of()), null, again));
     }
 
     /**
@@ -48,17 +49,18 @@ final class Scatter {
      *
      * @param preference searches with the same one go to the same replicas while those answer; empty for any
      */
-    CompletableFuture<List<Messages.Part>> search(ClusterState state, Search search, String preference) {
+    CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, String preference) {
         List<Group> all = groups(state);
         CompletableFuture<@Nullable Statistics> statistics = search.needsStatistics() && all.size() > 1
-                ? ask(all, preference, (targets, again) -> new Messages.SurveyPartitions(targets, search, again))
+                ? ask(all, preference, (targets, again) -> new IndexerMessages.SurveyPartitions(targets, search, again))
                         .thenApply(Statistics::sum)
                 : completedFuture(null);
         return statistics.thenCompose(known -> {
             Search brief = search.withTop(Ranking.share(search.top(), all.size()));
 
-            Function<Search, BiFunction<List<Messages.Target>, Boolean, Request<Messages.Parts>>> question =
-                    asked -> (targets, again) -> new Messages.SearchPartitions(targets, asked, known, again);
+            Function<Search, BiFunction<List<IndexerMessages.Target>, Boolean, Request<IndexerMessages.Parts>>>
+                    question = asked ->
+                            (targets, again) -> new IndexerMessages.SearchPartitions(targets, asked, known, again);
             return ask(all, preference, question.apply(brief))
                     .thenCompose(first -> complete(
                             search,
@@ -74,13 +76,13 @@ final class Scatter {
      * Each group was asked only for its likely share of the hits, so that a search moves little more than it returns. Any
      * whose last hit made the cut may have more, and is asked again for all.
      */
-    private static CompletableFuture<List<Messages.Part>> complete(
+    private static CompletableFuture<List<IndexerMessages.Part>> complete(
             Search search,
             int share,
-            List<Messages.Parts> answers,
+            List<IndexerMessages.Parts> answers,
             BitSet askedInFull,
-            IntFunction<CompletableFuture<Messages.Parts>> askInFull) {
-        List<Messages.Part> parts =
+            IntFunction<CompletableFuture<IndexerMessages.Parts>> askInFull) {
+        List<IndexerMessages.Part> parts =
                 answers.stream().flatMap(answer -> answer.parts().stream()).toList();
         if (share == search.top()) {
             return completedFuture(parts);
@@ -89,8 +91,8 @@ final class Scatter {
                 .filter(ranked -> ranked.place() == share - 1)
                 .toList();
         int askedBefore = askedInFull.cardinality();
-        List<CompletableFuture<Messages.Parts>> next = new ArrayList<>();
-        for (Messages.Parts answer : answers) {
+        List<CompletableFuture<IndexerMessages.Parts>> next = new ArrayList<>();
+        for (IndexerMessages.Parts answer : answers) {
             int nth = next.size();
             boolean hasMore = !askedInFull.get(nth)
                     && lastHits.stream().anyMatch(last -> answer.parts().contains(last.part()));
@@ -104,10 +106,12 @@ final class Scatter {
     }
 
     private <R> CompletableFuture<List<R>> ask(
-            List<Group> asked, String preference, BiFunction<List<Messages.Target>, Boolean, Request<R>> question) {
+            List<Group> asked,
+            String preference,
+            BiFunction<List<IndexerMessages.Target>, Boolean, Request<R>> question) {
         List<CompletableFuture<R>> answers = new ArrayList<>();
         for (Group group : asked) {
-            Replicas.Question<R> asking = again -> question.apply(group.targets(), again);
+            ReplicaSelector.Question<R> asking = again -> question.apply(group.targets(), again);
             answers.add(
                     preference.isEmpty()
                             ? replicas.any(group.replicas(), asking)
@@ -126,14 +130,14 @@ final class Scatter {
     private List<Group> groups(ClusterState state) {
         if (state.version() != groupsVersion) {
             long[] floors = Refreshes.floors(state);
-            Map<List<String>, List<Messages.Target>> byReplicas = new LinkedHashMap<>();
+            Map<List<String>, List<IndexerMessages.Target>> byReplicas = new LinkedHashMap<>();
             for (Partition partition : Partition.all(state)) {
                 long[] own = partition.shards().stream()
                         .mapToLong(shard -> floors[shard])
                         .toArray();
                 byReplicas
                         .computeIfAbsent(partition.replicas(), names -> new ArrayList<>())
-                        .add(new Messages.Target(partition.id(), own));
+                        .add(new IndexerMessages.Target(partition.id(), own));
             }
             groups = byReplicas.entrySet().stream()
                     .map(set -> new Group(set.getKey(), set.getValue()))

@@ -16,10 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The way to the indexers. It lives on a loop, and its calls never throw. They fail in a passing way when some shard cannot be covered. */
+/** The way to the indexers. It lives on a loop, and its calls never throw. They fail transiently when some shard cannot be covered. */
 public final class SearchClient {
     private final Access access;
-    private final Replicas indexers;
+    private final ReplicaSelector indexers;
     private final Scatter scatter;
     private final Searching searching;
     private final DocumentClient documents;
@@ -31,7 +31,7 @@ public final class SearchClient {
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.access = new Access(loop, metadata, tails);
-        this.indexers = new Replicas(loop, network, metadata);
+        this.indexers = new ReplicaSelector(loop, network, metadata);
         this.scatter = new Scatter(loop, network, metadata);
         this.searching = new Searching(access, scatter);
         this.documents = new DocumentClient(access, network);
@@ -66,14 +66,15 @@ public final class SearchClient {
         return access.begin().thenCompose(state -> {
             List<String> replicas = state.shard(shard).replicas();
             return access.persist(() -> access.tailsOf(List.of(shard))
-                    .thenCompose(found -> askAll(replicas, new Messages.HoldShard(shard))
+                    .thenCompose(found -> askAll(replicas, new IndexerMessages.HoldShard(shard))
                             .thenApply(held -> Math.max(Collections.max(held), requireNonNull(found.get(shard)))))
-                    .thenCompose(position -> askAll(replicas, new Messages.DigestShard(shard, position))
+                    .thenCompose(position -> askAll(replicas, new IndexerMessages.DigestShard(shard, position))
                             .thenApply(digests -> render(shard, position, replicas, digests))));
         });
     }
 
-    private static JsonReply render(int shard, long position, List<String> replicas, List<Messages.Digest> digests) {
+    private static JsonReply render(
+            int shard, long position, List<String> replicas, List<IndexerMessages.Digest> digests) {
         ObjectNode json = Json.object()
                 .put("shard", shard)
                 .put("agree", digests.stream().distinct().count() == 1);

@@ -108,15 +108,15 @@ record SearchRequest(
                 .toList();
     }
 
-    static long total(List<Messages.Part> parts) {
-        return parts.stream().mapToLong(Messages.Part::total).sum();
+    static long total(List<IndexerMessages.Part> parts) {
+        return parts.stream().mapToLong(IndexerMessages.Part::total).sum();
     }
 
     /** The {@code hits} of the reply. Ties keep the order of the parts, so pages of an unchanged index fit together. */
-    ObjectNode hits(List<Messages.Part> parts) {
+    ObjectNode hits(List<IndexerMessages.Part> parts) {
         ObjectNode hits = Json.object();
         if (withTotal) {
-            boolean exact = total(parts) <= search.countUpTo() && parts.stream().allMatch(Messages.Part::exact);
+            boolean exact = total(parts) <= search.countUpTo() && parts.stream().allMatch(IndexerMessages.Part::exact);
             hits.putObject("total")
                     .put("value", Math.min(total(parts), search.countUpTo()))
                     .put("relation", exact ? "eq" : "gte");
@@ -126,7 +126,7 @@ record SearchRequest(
                 search.isBestFirst() ? !best.isEmpty() : search.trackScores() && search.top() > 0 && total(parts) > 0;
         hits.put(
                 "max_score",
-                knowsBest ? parts.stream().map(Messages.Part::bestScore).reduce(0f, Math::max) : null);
+                knowsBest ? parts.stream().map(IndexerMessages.Part::bestScore).reduce(0f, Math::max) : null);
         ArrayNode page = hits.putArray("hits");
         best.stream()
                 .skip(from)
@@ -135,7 +135,7 @@ record SearchRequest(
         return hits;
     }
 
-    private void write(ObjectNode json, Messages.Hit hit) {
+    private void write(ObjectNode json, IndexerMessages.Hit hit) {
         Document document = hit.document();
         json.put("_id", document.id());
         if (withVersion) {

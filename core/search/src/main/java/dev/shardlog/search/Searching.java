@@ -31,12 +31,12 @@ public final class Searching {
     record View(ClusterState state, boolean confirmed) {}
 
     /** A request, as parsed for these indexes, and what the indexers found for it. */
-    private record Found<T>(T request, List<Messages.Part> parts) {}
+    private record Found<T>(T request, List<IndexerMessages.Part> parts) {}
 
     /** A request that has been sent before its state was confirmed. */
     private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
 
-    private record Plan<T>(View view, T request, List<Messages.Part> parts) {}
+    private record Plan<T>(View view, T request, List<IndexerMessages.Part> parts) {}
 
     private record Answer(JsonReply reply, boolean last) {}
 
@@ -99,7 +99,7 @@ public final class Searching {
                                         // If so many buckets pass a limit, the first answer stands, with its error
                                         // bounds.
                                         Failure failure = Failure.of(error);
-                                        if (failure.isPassing() || failure.kind() == Failure.Kind.GONE) {
+                                        if (failure.isTransient() || failure.kind() == Failure.Kind.GONE) {
                                             throw failure;
                                         }
                                         return first;
@@ -109,7 +109,7 @@ public final class Searching {
     }
 
     private CompletableFuture<Answer> word(
-            Plan<SearchRequest> plan, List<Messages.Part> parts, SearchParameters parameters, long startNs) {
+            Plan<SearchRequest> plan, List<IndexerMessages.Part> parts, SearchParameters parameters, long startNs) {
         Search search = plan.request().search();
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         return offload.run(workOf(search, parts), () -> {
@@ -120,14 +120,14 @@ public final class Searching {
                 merger.write(
                         json.putObject("aggregations"),
                         search.aggregations(),
-                        parts.stream().map(Messages.Part::aggregations).toList());
+                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
             }
             return new Answer(reply(json, plan.view()), !merger.isImprovable());
         });
     }
 
     /** Sources are only copied, which is some ten times cheaper than parsing. A histogram can grow from nothing. */
-    private static long workOf(Search search, List<Messages.Part> parts) {
+    private static long workOf(Search search, List<IndexerMessages.Part> parts) {
         return search.aggregations().isEmpty()
                 ? parts.stream()
                         .flatMap(part -> part.best().stream())

@@ -23,14 +23,14 @@ public final class Broker {
     private final Loop loop;
     private final Registry registry;
     private final Presence presence;
-    private final Gate gate;
+    private final AppendGuard gate;
 
     /** Starts serving once the disk has been read. Until then requests fail as retryable. */
     public Broker(Loop loop, Network network, Disk disk, Registry registry, Presence presence, BrokerTuning tuning) {
         this.loop = loop;
         this.registry = registry;
         this.presence = presence;
-        this.gate = new Gate(loop, registry);
+        this.gate = new AppendGuard(loop, registry);
         presence.report(Condition.STARTING);
         loop.when(
                 BlockStore.open(loop, disk, tuning.store(), this::isDead),
@@ -39,7 +39,7 @@ public final class Broker {
                     network.serve(SealSegment.class, request -> seal(store, request.segment()));
                     network.serve(ReadBlocks.class, request -> read(store, request));
                     network.serve(RepairBlocks.class, request -> repair(store, request.blocks()));
-                    new Upkeep(loop, network, registry, presence, store, tuning).start();
+                    new Reconciler(loop, network, registry, presence, store, tuning).start();
                 },
                 loop::fail);
     }

@@ -19,18 +19,18 @@ public final class BrokerBackend implements Backend {
     /** What is kept for resending to a broker that lags the other two. */
     private static final long MAX_BACKLOG_BYTES = 64 << 20;
 
-    private record Choice(double station, Optional<Placement> placement) {}
+    private record Choice(double rank, Optional<Placement> placement) {}
 
-    private final Peers peers;
-    private final Shunned shunned;
+    private final BrokerPeers peers;
+    private final SuspectBrokers suspects;
     private final Outbox outbox;
     private final Map<Integer, Choice> placements = new HashMap<>();
     private List<Server> placedAmong = List.of();
 
     public BrokerBackend(Loop loop, Network network, Registry registry) {
-        this.peers = new Peers(loop, network, registry);
-        this.shunned = new Shunned(peers, placements::clear);
-        this.outbox = new Outbox(peers, shunned, MAX_BACKLOG_BYTES);
+        this.peers = new BrokerPeers(loop, network, registry);
+        this.suspects = new SuspectBrokers(peers, placements::clear);
+        this.outbox = new Outbox(peers, suspects, MAX_BACKLOG_BYTES);
     }
 
     @Override
@@ -40,10 +40,10 @@ public final class BrokerBackend implements Backend {
             placements.clear();
         }
         placedAmong = servers;
-        double station = peers.registry().station(shard);
+        double rank = peers.registry().rank(shard);
         Choice choice = placements.get(shard);
-        if (choice == null || choice.station() != station) {
-            choice = new Choice(station, Placements.choose(shard, station, servers, this::isUsable));
+        if (choice == null || choice.rank() != rank) {
+            choice = new Choice(rank, Placements.choose(shard, rank, servers, this::isUsable));
             placements.put(shard, choice);
         }
         return choice.placement();
@@ -55,6 +55,6 @@ public final class BrokerBackend implements Backend {
     }
 
     private boolean isUsable(Server server) {
-        return server.liveness() == Liveness.UP && !shunned.contains(server.holder());
+        return server.liveness() == Liveness.UP && !suspects.contains(server.holder());
     }
 }

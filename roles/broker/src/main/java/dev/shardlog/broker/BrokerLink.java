@@ -32,7 +32,7 @@ final class BrokerLink {
     private static final int BACKLOG_FACTOR_WHEN_AWAITED = 4;
 
     private static final class Delivery {
-        final Parcel parcel;
+        final AppendPayload parcel;
         final long queuedNs;
         /** The number of its latest sending on this link; 0 before the first. */
         long sending;
@@ -41,7 +41,7 @@ final class BrokerLink {
         long confirmedNs;
         AppendBlocks.@Nullable Synced answer;
 
-        Delivery(Parcel parcel, long queuedNs) {
+        Delivery(AppendPayload parcel, long queuedNs) {
             this.parcel = parcel;
             this.queuedNs = queuedNs;
         }
@@ -51,7 +51,7 @@ final class BrokerLink {
         }
     }
 
-    private final Peers peers;
+    private final BrokerPeers peers;
     private final Holder holder;
     private final long maxBacklogBytes;
     private final Consumer<Failure> onCut;
@@ -72,7 +72,7 @@ final class BrokerLink {
     private String lastTrouble = "it is slow";
     private boolean cut;
 
-    BrokerLink(Peers peers, Holder holder, long maxBacklogBytes, Consumer<Failure> onCut) {
+    BrokerLink(BrokerPeers peers, Holder holder, long maxBacklogBytes, Consumer<Failure> onCut) {
         this.peers = peers;
         this.holder = holder;
         this.maxBacklogBytes = maxBacklogBytes;
@@ -92,7 +92,7 @@ final class BrokerLink {
         return answeredNs;
     }
 
-    void offer(Parcel parcel) {
+    void offer(AppendPayload parcel) {
         if (!cut) {
             Delivery delivery = new Delivery(parcel, peers.loop().nowNs());
             uncounted.add(delivery);
@@ -174,7 +174,7 @@ final class BrokerLink {
 
     private void failed(Delivery delivery, long sending, Failure failure) {
         lastTrouble = failure.getMessage();
-        if (!failure.isPassing()) {
+        if (!failure.isTransient()) {
             cut(Failure.retryable(lastTrouble));
             return;
         }
@@ -203,7 +203,7 @@ final class BrokerLink {
                 lagBytes -= next.bytes();
             }
             List<SegmentId> sealed = next.answer.sealed();
-            for (Parcel.Mark mark : next.parcel.marks()) {
+            for (AppendPayload.Mark mark : next.parcel.marks()) {
                 QuorumAppender appender = mark.appender();
                 if (sealed.contains(appender.segment())) {
                     appender.lose(

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** One segment on its three brokers. */
-record BrokerLoglet(Peers peers, Outbox outbox, SegmentId segment, Placement placement) implements Loglet {
+record BrokerLoglet(BrokerPeers peers, Outbox outbox, SegmentId segment, Placement placement) implements Loglet {
     /** Before copying blocks, the third broker gets this long to say that it has them already. */
     private static final Duration THIRD_ANSWER_GRACE = Duration.ofMillis(20);
 

@@ -1,15 +1,15 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.broker.store.StoreTuning;
+import dev.shardlog.broker.store.StorageTuning;
 
 /**
  * Sizes and periods of a broker. None of them carries safety.
  *
  * @param refillBytesPerSecond the most that a broker copies from its peers
  */
-public record BrokerTuning(StoreTuning store, long refillBytesPerSecond) {
-    public static final BrokerTuning DEFAULT = new BrokerTuning(StoreTuning.DEFAULT, 100 << 20);
+public record BrokerTuning(StorageTuning store, long refillBytesPerSecond) {
+    public static final BrokerTuning DEFAULT = new BrokerTuning(StorageTuning.DEFAULT, 100 << 20);
 
     /** For simulations. */
-    public static final BrokerTuning SMALL = new BrokerTuning(StoreTuning.SMALL, 4 << 20);
+    public static final BrokerTuning SMALL = new BrokerTuning(StorageTuning.SMALL, 4 << 20);
 }

@@ -22,7 +22,7 @@ final class CopyReader {
     private static final Duration ASK_NEXT_AFTER_BULK = Duration.ofMillis(1500);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private final Peers peers;
+    private final BrokerPeers peers;
     private final ReadBlocks request;
     private final boolean bulk;
     private final Deque<Holder> unasked;
@@ -30,7 +30,7 @@ final class CopyReader {
     private final CompletableFuture<List<Block>> result = new CompletableFuture<>();
     private int asking;
 
-    private CopyReader(Peers peers, List<Holder> holders, ReadBlocks request) {
+    private CopyReader(BrokerPeers peers, List<Holder> holders, ReadBlocks request) {
         this.peers = peers;
         this.request = request;
         this.bulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES;
@@ -40,7 +40,7 @@ final class CopyReader {
                 .toList());
     }
 
-    static CompletableFuture<List<Block>> read(Peers peers, List<Holder> holders, ReadBlocks request) {
+    static CompletableFuture<List<Block>> read(BrokerPeers peers, List<Holder> holders, ReadBlocks request) {
         CopyReader reader = new CopyReader(peers, holders, request);
         reader.askNext();
         return reader.result;

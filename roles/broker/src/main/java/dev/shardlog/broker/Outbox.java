@@ -17,16 +17,16 @@ final class Outbox {
     /** A lone append leaves at once. A stream waits up to this long, and costs far fewer messages and syncs. */
     private static final Duration FLUSH_GAP = Duration.ofMillis(1);
 
-    private final Peers peers;
-    private final Shunned shunned;
+    private final BrokerPeers peers;
+    private final SuspectBrokers suspects;
     private final long maxBacklogBytes;
     private final Trigger flush;
     private final Map<Holder, BrokerLink> links = new HashMap<>();
     private final List<QuorumAppender> due = new ArrayList<>();
 
-    Outbox(Peers peers, Shunned shunned, long maxBacklogBytes) {
+    Outbox(BrokerPeers peers, SuspectBrokers suspects, long maxBacklogBytes) {
         this.peers = peers;
-        this.shunned = shunned;
+        this.suspects = suspects;
         this.maxBacklogBytes = maxBacklogBytes;
         this.flush = new Trigger(peers.loop(), FLUSH_GAP, this::flush);
     }
@@ -45,7 +45,7 @@ final class Outbox {
     private BrokerLink link(Holder holder) {
         return new BrokerLink(peers, holder, maxBacklogBytes, cause -> {
             links.remove(holder);
-            shunned.add(holder, cause);
+            suspects.add(holder, cause);
         });
     }
 
@@ -55,9 +55,9 @@ final class Outbox {
             appender.forEachLink(link ->
                     shares.computeIfAbsent(link, none -> new ArrayList<>()).add(appender));
         }
-        Map<List<QuorumAppender>, List<Parcel>> packed = new HashMap<>();
-        shares.forEach(
-                (link, share) -> packed.computeIfAbsent(share, Parcel::pack).forEach(link::offer));
+        Map<List<QuorumAppender>, List<AppendPayload>> packed = new HashMap<>();
+        shares.forEach((link, share) ->
+                packed.computeIfAbsent(share, AppendPayload::pack).forEach(link::offer));
         due.forEach(appender -> appender.unsent().clear());
         due.clear();
         // Last, because a listener that hears of a cut may append.

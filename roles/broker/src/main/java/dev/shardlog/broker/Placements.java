@@ -27,8 +27,8 @@ final class Placements {
     private Placements() {}
 
     /** Three usable brokers, or two and an absent one. */
-    static Optional<Placement> choose(int shard, double station, List<Server> servers, Predicate<Server> usable) {
-        List<Server> dealt = deal(station, servers);
+    static Optional<Placement> choose(int shard, double rank, List<Server> servers, Predicate<Server> usable) {
+        List<Server> dealt = deal(rank, servers);
         Comparator<Server> liking =
                 Comparator.comparing((Server server) -> !dealt.contains(server)).thenComparing(byHash(shard));
         List<Holder> holders = new ArrayList<>();
@@ -48,12 +48,12 @@ final class Placements {
         return complete(holders);
     }
 
-    /** Lines the brokers up by zone, and takes the one at the shard's station in each third of the line. */
-    private static List<Server> deal(double station, List<Server> servers) {
+    /** Lines the brokers up by zone, and takes the one at the shard's rank in each third of the line. */
+    private static List<Server> deal(double rank, List<Server> servers) {
         List<Server> line =
                 servers.stream().sorted(Comparator.comparing(Server::zone)).toList();
         return IntStream.range(0, Math.min(COPIES, line.size()))
-                .mapToObj(third -> line.get((int) ((third + station) * line.size() / COPIES)))
+                .mapToObj(third -> line.get((int) ((third + rank) * line.size() / COPIES)))
                 .toList();
     }
 

@@ -16,14 +16,14 @@ import java.util.function.Predicate;
 /** One round of sealing a segment on all of its brokers. It ends as soon as the answers are enough for its caller. */
 final class Poll {
 
-    private final Peers peers;
+    private final BrokerPeers peers;
     private final SegmentId segment;
     private final List<Holder> holders;
     private final Map<Holder, SealSegment.Holding> answers = new LinkedHashMap<>();
     private final List<String> excuses = new ArrayList<>();
     private Runnable onProgress = () -> {};
 
-    Poll(Peers peers, SegmentId segment, Placement placement) {
+    Poll(BrokerPeers peers, SegmentId segment, Placement placement) {
         this.peers = peers;
         this.segment = segment;
         this.holders = placement.holders();
@@ -50,7 +50,7 @@ final class Poll {
         return new Evidence(holders, new LinkedHashMap<>(answers), lost);
     }
 
-    /** Gives the first evidence that is enough, or fails in a passing way once no more can come. One wait at a time. */
+    /** Gives the first evidence that is enough, or fails transiently once no more can come. One wait at a time. */
     CompletableFuture<Evidence> until(Predicate<Evidence> enough) {
         CompletableFuture<Evidence> result = new CompletableFuture<>();
         onProgress = () -> {

@@ -54,7 +54,7 @@ final class QuorumAppender implements Loglet.Appender {
     }
 
     @Override
-    public long headwayNs() {
+    public long progressNs() {
         return median(answeredNs(links[0]), answeredNs(links[1]), answeredNs(links[2]));
     }
 

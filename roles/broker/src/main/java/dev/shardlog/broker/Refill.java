@@ -28,7 +28,7 @@ final class Refill {
 
     private static final int READ_BYTES = 2 * BlockStore.SMALL_READ_BYTES;
 
-    private final Peers peers;
+    private final BrokerPeers peers;
     private final Loop loop;
     private final String self;
     private final BlockStore store;
@@ -41,7 +41,7 @@ final class Refill {
     private String trouble = "";
     private boolean busy;
 
-    Refill(Peers peers, String self, BlockStore store, long bytesPerSecond) {
+    Refill(BrokerPeers peers, String self, BlockStore store, long bytesPerSecond) {
         this.peers = peers;
         this.loop = peers.loop();
         this.self = self;

@@ -21,17 +21,17 @@ final class TailRepair {
     /** A lossy network leaves many small holes, and one lost message must not hold up the filling of all the others. */
     private static final int LANES = 16;
 
-    private final Peers peers;
+    private final BrokerPeers peers;
     private final SegmentId segment;
     private final Evidence evidence;
 
-    TailRepair(Peers peers, SegmentId segment, Evidence evidence) {
+    TailRepair(BrokerPeers peers, SegmentId segment, Evidence evidence) {
         this.peers = peers;
         this.segment = segment;
         this.evidence = evidence;
     }
 
-    /** Fails in a passing way if a broker does. What was copied by then stays, so the next attempt has less to do. */
+    /** Fails transiently if a broker does. What was copied by then stays, so the next attempt has less to do. */
     CompletableFuture<Done> run() {
         List<CompletableFuture<Done>> lanes = new ArrayList<>(Collections.nCopies(LANES, Done.now()));
         int turn = 0;

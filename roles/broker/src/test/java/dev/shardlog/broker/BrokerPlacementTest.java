@@ -156,7 +156,7 @@ class BrokerPlacementTest {
             assertThat(scene.writtenTo(0)).hasSize(2);
         }
         cut.lift();
-        scene.await("a pardon", () -> scene.writtenTo(0).size() == 3);
+        scene.await("a probation", () -> scene.writtenTo(0).size() == 3);
         assertThat(writer.broken()).isNull();
     }
 
@@ -175,7 +175,7 @@ class BrokerPlacementTest {
     }
 
     @Test
-    void abandoningWhatNoBrokerHasConfirmedShunsNone() {
+    void abandoningWhatNoBrokerHasConfirmedSuspectsNone() {
         Scene scene = new Scene();
         Wires.Rule behind = scene.wires.hold(Wires.Message::answer);
         TestAppender old = scene.open(SEGMENT);

@@ -231,7 +231,10 @@ class BrokerSealTest {
         scene.runMillis(100);
         for (String name : List.of("B", "C")) {
             AppendBlocks probe = new AppendBlocks(
-                    new Peers(scene.client("T"), scene.client("T").network(), scene.registry.view(scene.client("T")))
+                    new BrokerPeers(
+                                    scene.client("T"),
+                                    scene.client("T").network(),
+                                    scene.registry.view(scene.client("T")))
                             .find(name)
                             .incarnation(),
                     new byte[0],

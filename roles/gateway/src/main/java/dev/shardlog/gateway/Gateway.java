@@ -188,7 +188,7 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     private Failure explained(String route, Failure failure) {
-        return failure.isPassing() && Rights.anyOf(route).equals(List.of(Principal.Right.WRITE))
+        return failure.isTransient() && Rights.anyOf(route).equals(List.of(Principal.Right.WRITE))
                 ? fullDisks.explain(failure)
                 : failure;
     }

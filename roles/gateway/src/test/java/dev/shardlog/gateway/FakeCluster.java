@@ -34,7 +34,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     Duration syncDelay = Duration.ZERO;
     Duration lastPatience;
     Duration lastWait;
-    Function<Messages.GetDocument, CompletableFuture<Messages.Found>> gets;
+    Function<IndexerMessages.GetDocument, CompletableFuture<IndexerMessages.Found>> gets;
 
     private final Loop loop;
 
@@ -306,7 +306,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     @Override
     @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
-        if (gets != null && request instanceof Messages.GetDocument get) {
+        if (gets != null && request instanceof IndexerMessages.GetDocument get) {
             return (CompletableFuture<R>) gets.apply(get);
         }
         return later(true, () -> {

@@ -3,7 +3,7 @@ package dev.shardlog.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -21,7 +21,7 @@ class MultiGetTest {
         served.send("PUT", "/old", "{'aliases':{'things':{}}}");
         served.send("PUT", "/new", "{}");
         CompletableFuture<String> firstAsked = new CompletableFuture<>();
-        CompletableFuture<Messages.Found> found = new CompletableFuture<>();
+        CompletableFuture<IndexerMessages.Found> found = new CompletableFuture<>();
         served.change(cluster -> cluster.gets = get -> {
             firstAsked.complete(get.index());
             return found.copy();
@@ -32,7 +32,7 @@ class MultiGetTest {
                 served.start("POST", "/things/_mget", ids.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
         assertThat(firstAsked.join()).isEqualTo("old");
         assertThat(served.send("POST", "/_aliases", SWAP).status()).isEqualTo(200);
-        served.change(cluster -> found.complete(new Messages.Found(true, null, Long.MAX_VALUE)));
+        served.change(cluster -> found.complete(new IndexerMessages.Found(true, null, Long.MAX_VALUE)));
 
         assertThat(answer.join().json().path("docs").findValuesAsString("_index"))
                 .hasSize(150)

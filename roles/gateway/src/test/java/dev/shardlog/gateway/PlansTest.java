@@ -3,8 +3,8 @@ package dev.shardlog.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ApiJson;
-import dev.shardlog.client.api.DeedList;
 import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.HistoryList;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.SwitchOrder;
@@ -97,7 +97,7 @@ class PlansTest {
 
         assertThat(status().switching().backends().getFirst().excluded()).isTrue();
         assertThat(served.api.history().join().history())
-                .extracting(DeedList.DeedView::what)
+                .extracting(HistoryList.EventView::what)
                 .containsExactly(
                         "ordered 4 shards to objects in 3 waves, guarded",
                         "paused",

@@ -1,17 +1,17 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.indexer.store.Batch;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.indexer.store.Lookup;
 import dev.shardlog.indexer.store.Notes;
+import dev.shardlog.indexer.store.RefreshBatch;
 import dev.shardlog.indexer.store.Schema;
 import dev.shardlog.indexer.store.ShardDigest;
-import dev.shardlog.indexer.store.Store;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import dev.shardlog.search.Document;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Field;
@@ -57,23 +57,23 @@ final class Applier implements Notes.Documents {
             String lastFailure) {}
 
     private final Partition partition;
-    private final Store store;
+    private final IndexStore store;
     private final Mappings mappings;
     private final long maxChangedBytes;
     private final long[] positions;
     private final Effects effects;
     private final List<Notes> notes;
-    private Map<String, Batch.Change> changed = new LinkedHashMap<>();
-    private Map<String, Batch.Change> indexing = Map.of();
-    private List<Batch.Purge> purges = new ArrayList<>();
-    private List<Batch.Purge> purging = List.of();
+    private Map<String, RefreshBatch.Change> changed = new LinkedHashMap<>();
+    private Map<String, RefreshBatch.Change> indexing = Map.of();
+    private List<RefreshBatch.Purge> purges = new ArrayList<>();
+    private List<RefreshBatch.Purge> purging = List.of();
     private long changedBytes;
     private IndexSearcher view;
     private Lookup lookup;
 
     private String lastFailure = "";
 
-    Applier(Partition partition, Store store, Mappings mappings, long maxChangedBytes) throws IOException {
+    Applier(Partition partition, IndexStore store, Mappings mappings, long maxChangedBytes) throws IOException {
         this.partition = partition;
         this.store = store;
         this.mappings = mappings;
@@ -145,21 +145,22 @@ final class Applier implements Notes.Documents {
     @Override
     public void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed) {
         String key = Schema.scoped(mapping.index(), id);
-        Batch.Change earlier = changed.get(key);
-        Batch.Change change = new Batch.Change(shard, mapping, now, earlier != null ? earlier.replaces() : existed);
+        RefreshBatch.Change earlier = changed.get(key);
+        RefreshBatch.Change change =
+                new RefreshBatch.Change(shard, mapping, now, earlier != null ? earlier.replaces() : existed);
         changed.put(key, change);
         changedBytes += change.bytes() - (earlier == null ? 0 : earlier.bytes());
     }
 
     @Override
-    public void purge(Batch.Purge purge) {
+    public void purge(RefreshBatch.Purge purge) {
         purges.add(purge);
     }
 
     /** Reads a document of the index that has this name at the shard's present position. */
-    Messages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
+    IndexerMessages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
         String scope = notes.get(slot).scopeOf(name);
-        return new Messages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
+        return new IndexerMessages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
     }
 
     /** Known only for the writes of requests that have an idempotency key. */
@@ -170,12 +171,12 @@ final class Applier implements Notes.Documents {
     @Override
     public @Nullable Document find(String index, String id) throws IOException {
         String key = Schema.scoped(index, id);
-        Batch.Change change = changed.get(key);
+        RefreshBatch.Change change = changed.get(key);
         return change != null ? change.document() : findIndexed(key);
     }
 
     private @Nullable Document findIndexed(String key) throws IOException {
-        Batch.Change change = indexing.get(key);
+        RefreshBatch.Change change = indexing.get(key);
         return change != null ? change.document() : lookup.find(key);
     }
 
@@ -184,14 +185,14 @@ final class Applier implements Notes.Documents {
     }
 
     /** Hands over the changes so far. They stay readable here until {@link #forgetIndexed}. */
-    Batch freeze() {
+    RefreshBatch freeze() {
         Invariants.require(indexing.isEmpty(), "one batch is indexed at a time");
         indexing = changed;
         changed = LinkedHashMap.newLinkedHashMap(indexing.size());
         changedBytes = 0;
         purging = purges;
         purges = new ArrayList<>();
-        return new Batch(indexing, purging, positions.clone());
+        return new RefreshBatch(indexing, purging, positions.clone());
     }
 
     /** Moves to the view of Lucene that holds the frozen batch. The caller releases the view before. */
@@ -207,7 +208,7 @@ final class Applier implements Notes.Documents {
     /** Captures a shard as it is now, for hashing on another lane. */
     ShardDigest capture(int slot) throws IOException {
         int shard = partition.shards().get(slot);
-        Map<String, Batch.Change> newer = new HashMap<>(indexing);
+        Map<String, RefreshBatch.Change> newer = new HashMap<>(indexing);
         newer.putAll(changed);
         newer.values().removeIf(change -> change.shard() != shard);
         Set<String> leftOut = new HashSet<>(List.of(Notes.INDEX));
@@ -218,6 +219,6 @@ final class Applier implements Notes.Documents {
     }
 
     void close() throws IOException {
-        Store.release(view);
+        IndexStore.release(view);
     }
 }

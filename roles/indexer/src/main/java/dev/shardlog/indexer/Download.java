@@ -28,7 +28,7 @@ final class Download {
     private final Bucket bucket;
     private final Worker lane;
     private final CheckedFolder folder;
-    private final Deque<Manifest.Entry> missing = new ArrayDeque<>();
+    private final Deque<SnapshotManifest.Entry> missing = new ArrayDeque<>();
     private @Nullable IndexOutput out;
 
     Download(Bucket bucket, Worker lane, CheckedFolder folder) {
@@ -38,7 +38,7 @@ final class Download {
     }
 
     CompletableFuture<Done> run(Snapshot snapshot) {
-        return Manifest.fetch(bucket, snapshot)
+        return SnapshotManifest.fetch(bucket, snapshot)
                 .thenCompose(manifest -> lane.run(() -> plan(manifest)))
                 .thenCompose(this::fetch)
                 .exceptionallyCompose(error -> lane.run(() -> {
@@ -47,12 +47,13 @@ final class Download {
                 }));
     }
 
-    private Optional<String> plan(Manifest manifest) throws IOException {
+    private Optional<String> plan(SnapshotManifest manifest) throws IOException {
         Set<String> kept = new HashSet<>();
-        List<Manifest.Entry> inStreamOrder = manifest.files().stream()
-                .sorted(Comparator.comparing(Manifest.Entry::upload).thenComparingLong(Manifest.Entry::offset))
+        List<SnapshotManifest.Entry> inStreamOrder = manifest.files().stream()
+                .sorted(Comparator.comparing(SnapshotManifest.Entry::upload)
+                        .thenComparingLong(SnapshotManifest.Entry::offset))
                 .toList();
-        for (Manifest.Entry entry : inStreamOrder) {
+        for (SnapshotManifest.Entry entry : inStreamOrder) {
             if (IndexFiles.holds(folder, entry.file())) {
                 kept.add(entry.file().name());
             } else {
@@ -67,14 +68,14 @@ final class Download {
         if (key.isEmpty()) {
             return Done.now();
         }
-        return Manifest.require(bucket, key.get())
+        return SnapshotManifest.require(bucket, key.get())
                 .thenCompose(pack -> lane.run(() -> unpack(key, pack)))
                 .thenCompose(this::fetch);
     }
 
     private Optional<String> unpack(Optional<String> key, byte[] pack) throws IOException {
         while (nextPack().equals(key)) {
-            Manifest.Entry entry = missing.getFirst();
+            SnapshotManifest.Entry entry = missing.getFirst();
             IndexFiles.Identity file = entry.file();
             IndexOutput output = out != null ? out : folder.createOutput(file.name(), IOContext.DEFAULT);
             out = output;

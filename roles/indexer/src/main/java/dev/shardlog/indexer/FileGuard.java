@@ -1,6 +1,6 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
@@ -16,8 +16,8 @@ import org.apache.lucene.store.AlreadyClosedException;
  *
  * @param end any thread may call it, any number of times
  */
-record FileGuard(Store store, Consumer<Exception> end) {
-    /** Runs a task on the files of these replicas. After trouble with them, it fails in a passing way. */
+record FileGuard(IndexStore store, Consumer<Exception> end) {
+    /** Runs a task on the files of these replicas. After trouble with them, it fails transiently. */
     static <T> CompletableFuture<T> run(Worker lane, List<FileGuard> guards, Callable<T> task) {
         return lane.run(() -> {
             T result;

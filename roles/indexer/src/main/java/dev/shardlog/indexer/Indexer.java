@@ -14,7 +14,7 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Mappings;
@@ -34,12 +34,12 @@ public final class Indexer {
     private static final Duration PASS_PERIOD = Duration.ofSeconds(1);
     private static final String WARMING = "warming up";
 
-    private final Surroundings around;
+    private final IndexerContext around;
     private final Presence presence;
     private final Searches searches;
-    private final Map<Integer, Holding> everHeld = new TreeMap<>();
-    private final List<Holding> holdings = new ArrayList<>();
-    private final Map<Integer, Holding> byShard = new HashMap<>();
+    private final Map<Integer, HostedPartition> everHeld = new TreeMap<>();
+    private final List<HostedPartition> holdings = new ArrayList<>();
+    private final Map<Integer, HostedPartition> byShard = new HashMap<>();
 
     private boolean passing;
     private boolean warm = true;
@@ -54,7 +54,7 @@ public final class Indexer {
             Bucket bucket,
             IndexFolders folders,
             IndexerTuning tuning) {
-        this.around = new Surroundings(
+        this.around = new IndexerContext(
                 presence.name(),
                 loop,
                 metadata,
@@ -66,25 +66,25 @@ public final class Indexer {
                 new Mappings(),
                 loop.worker("chores"));
         this.presence = presence;
-        this.searches = new Searches(new SearchLanes(loop, tuning.searchLanes(), () -> behind));
+        this.searches = new Searches(new SearchWorkers(loop, tuning.searchLanes(), () -> behind));
         network.serve(
-                Messages.GetDocument.class,
+                IndexerMessages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));
         network.serve(
-                Messages.SurveyPartitions.class,
+                IndexerMessages.SurveyPartitions.class,
                 survey -> searchable(survey.targets(), survey.evenIfLagging())
                         .thenCompose(replicas -> searches.survey(replicas, survey.search())));
         network.serve(
-                Messages.SearchPartitions.class,
+                IndexerMessages.SearchPartitions.class,
                 search -> searchable(search.targets(), search.evenIfLagging())
                         .thenCompose(replicas -> searches.search(replicas, search.search(), search.statistics()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
-        network.serve(Messages.GetOutcomes.class, this::outcomes);
+        network.serve(IndexerMessages.GetOutcomes.class, this::outcomes);
         network.serve(
-                Messages.HoldShard.class,
+                IndexerMessages.HoldShard.class,
                 hold -> holding(hold.shard()).replica().hold(hold.shard()));
         network.serve(
-                Messages.DigestShard.class,
+                IndexerMessages.DigestShard.class,
                 digest -> holding(digest.shard()).replica().digest(digest.shard(), digest.position()));
         loop.every(TICK, this::tick);
         loop.every(PASS_PERIOD, this::pass);
@@ -103,20 +103,20 @@ public final class Indexer {
             return;
         }
         follow(state);
-        holdings.forEach(Holding::tick);
-        behind = holdings.stream().anyMatch(Holding::isBehind);
+        holdings.forEach(HostedPartition::tick);
+        behind = holdings.stream().anyMatch(HostedPartition::isBehind);
         Map<String, Long> figures = new TreeMap<>();
         figures.put("partitions", (long) holdings.size());
         figures.put(
                 "lag_millis",
-                holdings.stream().mapToLong(Holding::lagMillis).max().orElse(0));
+                holdings.stream().mapToLong(HostedPartition::lagMillis).max().orElse(0));
         figures.put(
                 "failed_writes",
-                holdings.stream().mapToLong(Holding::failedWrites).sum());
+                holdings.stream().mapToLong(HostedPartition::failedWrites).sum());
         // A replica that lags is not ready, but still answers when no other can.
-        figures.put("serving", holdings.stream().allMatch(Holding::isServing) ? 1L : 0L);
+        figures.put("serving", holdings.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);
         String waitingFor = holdings.stream()
-                .map(Holding::waitingFor)
+                .map(HostedPartition::waitingFor)
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse(warm ? "" : WARMING);
@@ -130,9 +130,9 @@ public final class Indexer {
         holdings.clear();
         byShard.clear();
         for (Partition partition : partitions) {
-            Holding holding = everHeld.computeIfAbsent(
+            HostedPartition holding = everHeld.computeIfAbsent(
                     partition.id(),
-                    id -> new Holding(
+                    id -> new HostedPartition(
                             around,
                             partition,
                             around.tuning().bufferBytes() / Math.max(partitions.size(), fairShare(state))));
@@ -148,7 +148,7 @@ public final class Indexer {
         return Partition.all(state).size() * Math.min(indexers, state.settings().replicas()) / indexers;
     }
 
-    private CompletableFuture<List<Replica>> searchable(List<Messages.Target> targets, boolean evenIfLagging) {
+    private CompletableFuture<List<Replica>> searchable(List<IndexerMessages.Target> targets, boolean evenIfLagging) {
         if (!warm && !evenIfLagging) {
             throw Failure.retryable(around.name() + " is " + WARMING);
         }
@@ -163,19 +163,19 @@ public final class Indexer {
     }
 
     /** Checked afterwards, since a search that a drop has overtaken finds only part of its index, or nothing. */
-    private Messages.Parts unlessDropped(Search search, Messages.Parts parts) {
+    private IndexerMessages.Parts unlessDropped(Search search, IndexerMessages.Parts parts) {
         search.scopes()
                 .forEach(scope ->
                         around.mappings().requireNotDropped(around.metadata().state(), scope.index()));
         return parts;
     }
 
-    private CompletableFuture<Messages.Outcomes> outcomes(Messages.GetOutcomes request) {
+    private CompletableFuture<IndexerMessages.Outcomes> outcomes(IndexerMessages.GetOutcomes request) {
         return Futures.all(request.partitions().stream()
                         .map(places ->
                                 holding(places.shards()[0]).replica().outcomes(places.shards(), places.positions()))
                         .toList())
-                .thenApply(parts -> new Messages.Outcomes(
+                .thenApply(parts -> new IndexerMessages.Outcomes(
                         Outcome.encode(parts.stream().flatMap(List::stream).toList())));
     }
 
@@ -199,8 +199,8 @@ public final class Indexer {
         }
     }
 
-    private Holding holding(int shard) {
-        Holding holding = byShard.get(shard);
+    private HostedPartition holding(int shard) {
+        HostedPartition holding = byShard.get(shard);
         if (holding == null) {
             throw Failure.retryable(around.name() + " does not hold shard " + shard + " yet");
         }

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -9,7 +9,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Field;
@@ -43,11 +43,11 @@ final class Replica {
         void ended(String reason, boolean tooOld);
     }
 
-    private final Surroundings around;
+    private final IndexerContext around;
     private final Loop loop;
     private final Partition partition;
     private final Lanes lanes;
-    private final Store store;
+    private final IndexStore store;
     private final FileGuard guard;
     private final Applier applier;
     private final long bufferBytes;
@@ -72,10 +72,10 @@ final class Replica {
     private boolean closed;
 
     Replica(
-            Surroundings around,
+            IndexerContext around,
             Partition partition,
             Lanes lanes,
-            Store store,
+            IndexStore store,
             Applier applier,
             long bufferBytes,
             Ending ending) {
@@ -194,7 +194,7 @@ final class Replica {
                 tick();
                 step(lanes.apply(), applier::forgetIndexed, previous -> {
                     // This closes and deletes files, which gets should not wait for.
-                    loop.detach(run(lanes.index(), done(() -> Store.release(previous))));
+                    loop.detach(run(lanes.index(), done(() -> IndexStore.release(previous))));
                     refreshing = false;
                     refresh();
                 });
@@ -202,7 +202,7 @@ final class Replica {
         });
     }
 
-    CompletableFuture<Messages.Found> get(Messages.GetDocument get) {
+    CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
         if (queuedGets >= MAX_QUEUED_GETS) {
             throw new Failure(Failure.Kind.OVERLOADED, "too many gets are queued");
         }
@@ -257,7 +257,7 @@ final class Replica {
         return run(lanes.apply(), () -> applier.position(slot));
     }
 
-    CompletableFuture<Messages.Digest> digest(int shard, long position) {
+    CompletableFuture<IndexerMessages.Digest> digest(int shard, long position) {
         int slot = slotOf(shard);
         feeds.hold(slot, position);
         return waiters.until(() -> applied[slot] >= position)
@@ -276,18 +276,18 @@ final class Replica {
         return run(lanes.index(), store::commit).thenApply(positions -> committed = positions);
     }
 
-    CompletableFuture<Store.Pin> pin() {
+    CompletableFuture<IndexStore.Pin> pin() {
         return run(lanes.index(), store::pin).thenApply(pin -> {
             committed = pin.positions();
             return pin;
         });
     }
 
-    void unpin(Store.Pin pin) {
+    void unpin(IndexStore.Pin pin) {
         loop.detach(run(lanes.index(), done(() -> store.unpin(pin))));
     }
 
-    Store store() {
+    IndexStore store() {
         return store;
     }
 

@@ -1,11 +1,11 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.query.Crew;
 import dev.shardlog.indexer.query.Finder;
+import dev.shardlog.indexer.query.SegmentWorkers;
 import dev.shardlog.indexer.query.Translator;
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.query.Search;
 import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
@@ -33,31 +33,33 @@ final class Searches {
         T run(IndexReader partitions) throws IOException;
     }
 
-    private final SearchLanes lanes;
+    private final SearchWorkers lanes;
     private final Finder finder;
 
-    Searches(SearchLanes lanes) {
+    Searches(SearchWorkers lanes) {
         this.lanes = lanes;
-        this.finder = new Finder(new Crew(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD));
+        this.finder =
+                new Finder(new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD));
     }
 
     CompletableFuture<Statistics> survey(List<Replica> replicas, Search search) {
         return run(replicas, reader -> finder.survey(reader, search));
     }
 
-    CompletableFuture<Messages.Parts> search(List<Replica> replicas, Search search, @Nullable Statistics statistics) {
+    CompletableFuture<IndexerMessages.Parts> search(
+            List<Replica> replicas, Search search, @Nullable Statistics statistics) {
         return run(replicas, reader -> finder.search(reader, search, statistics));
     }
 
     private <T> CompletableFuture<T> run(List<Replica> replicas, Job<T> job) {
-        List<Store> stores = replicas.stream().map(Replica::store).toList();
+        List<IndexStore> stores = replicas.stream().map(Replica::store).toList();
         return FileGuard.run(lanes, replicas.stream().map(Replica::guard).toList(), () -> runOn(stores, job));
     }
 
-    private static <T> T runOn(List<Store> stores, Job<T> job) throws IOException {
+    private static <T> T runOn(List<IndexStore> stores, Job<T> job) throws IOException {
         List<IndexSearcher> views = new ArrayList<>();
         try {
-            for (Store store : stores) {
+            for (IndexStore store : stores) {
                 views.add(store.acquire());
             }
             IndexReader[] readers =
@@ -67,7 +69,7 @@ final class Searches {
             }
         } finally {
             for (IndexSearcher view : views) {
-                Store.release(view);
+                IndexStore.release(view);
             }
         }
     }

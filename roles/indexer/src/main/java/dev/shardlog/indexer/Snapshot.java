@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The metadata's pointer to a partition's newest snapshot. Each one replaces the last by compare-and-set, and covers
  * at least as much of every shard.
  *
- * @param manifest the key of its {@link Manifest} in the bucket
+ * @param manifest the key of its {@link SnapshotManifest} in the bucket
  * @param damaged whether a download found an object lost or wrong, so that the next upload must be a whole one
  */
 record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {

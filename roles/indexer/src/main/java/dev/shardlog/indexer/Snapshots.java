@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
@@ -43,7 +43,7 @@ final class Snapshots {
 
     private static final int DELETES_PER_REQUEST = 1000;
 
-    private final Surroundings around;
+    private final IndexerContext around;
     private final Loop loop;
     private final Partition partition;
     private final int place;
@@ -61,7 +61,7 @@ final class Snapshots {
     private boolean committing;
     private boolean failing;
 
-    Snapshots(Surroundings around, Partition partition) {
+    Snapshots(IndexerContext around, Partition partition) {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
@@ -152,12 +152,12 @@ final class Snapshots {
     }
 
     /** The files that need no upload. */
-    private CompletableFuture<Manifest> reusable() {
-        Manifest none = new Manifest(List.of());
+    private CompletableFuture<SnapshotManifest> reusable() {
+        SnapshotManifest none = new SnapshotManifest(List.of());
         if (current == null || current.damaged()) {
             return completedFuture(none);
         }
-        return Manifest.fetch(around.bucket(), current).exceptionally(error -> {
+        return SnapshotManifest.fetch(around.bucket(), current).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() != Failure.Kind.GONE) {
                 throw failure;
@@ -166,7 +166,7 @@ final class Snapshots {
         });
     }
 
-    private CompletableFuture<ClusterState> publish(Upload upload, Store.Pin pin, long replaces) {
+    private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, long replaces) {
         Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false);
         lastUploadBytes = upload.totalBytes();
         return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
@@ -193,8 +193,8 @@ final class Snapshots {
         loop.detach(loop.retry(
                 SWEEP_DELAY,
                 () -> version == keptVersion,
-                () -> Manifest.fetch(bucket, kept)
-                        .thenApply(Manifest::packKeys)
+                () -> SnapshotManifest.fetch(bucket, kept)
+                        .thenApply(SnapshotManifest::packKeys)
                         .thenCompose(used -> bucket.listAll(Snapshot.keyOf(partition) + "/", "")
                                 .thenCompose(items -> Futures.all(items.stream()
                                         .map(Bucket.Item::key)

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.indexer.store.IndexFiles;
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
 import dev.shardlog.runtime.Done;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,28 +23,28 @@ final class Upload {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final int ATTEMPTS_PER_OBJECT = 5;
 
-    private final Surroundings around;
+    private final IndexerContext around;
     private final Replica replica;
     private final String name;
-    private final Manifest manifest;
+    private final SnapshotManifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
     private final Deque<IndexFiles.Identity> reused = new ArrayDeque<>();
     private final long totalBytes;
     private long sentOfFile;
 
     /** @param name the start of its objects' keys, never used before */
-    Upload(Surroundings around, Replica replica, String name, Store.Pin pin, Manifest previous) {
+    Upload(IndexerContext around, Replica replica, String name, IndexStore.Pin pin, SnapshotManifest previous) {
         this.around = around;
         this.replica = replica;
         this.name = name;
-        Map<IndexFiles.Identity, Manifest.Entry> stored = new HashMap<>();
+        Map<IndexFiles.Identity, SnapshotManifest.Entry> stored = new HashMap<>();
         previous.files().forEach(entry -> stored.put(entry.file(), entry));
-        List<Manifest.Entry> entries = new ArrayList<>();
+        List<SnapshotManifest.Entry> entries = new ArrayList<>();
         long offset = 0;
         for (IndexFiles.Identity file : pin.files()) {
-            Manifest.Entry entry = stored.get(file);
+            SnapshotManifest.Entry entry = stored.get(file);
             if (entry == null) {
-                entry = new Manifest.Entry(file, name, around.tuning().packBytes(), offset);
+                entry = new SnapshotManifest.Entry(file, name, around.tuning().packBytes(), offset);
                 unsent.add(file);
                 offset += file.length();
             } else {
@@ -53,7 +53,7 @@ final class Upload {
             entries.add(entry);
         }
         this.totalBytes = offset;
-        this.manifest = new Manifest(entries);
+        this.manifest = new SnapshotManifest(entries);
     }
 
     String manifestKey() {
@@ -91,7 +91,7 @@ final class Upload {
             return put(manifestKey(), manifest.encode());
         }
         return replica.run(around.chores(), () -> fill(new byte[(int) Math.min(left, packBytes)]))
-                .thenCompose(pack -> put(Manifest.packKey(name, number), pack))
+                .thenCompose(pack -> put(SnapshotManifest.packKey(name, number), pack))
                 .thenCompose(sent -> sendFrom(number + 1));
     }
 

@@ -8,8 +8,8 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.search.DocumentClient;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.JsonReply;
-import dev.shardlog.search.Messages;
 import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -123,7 +123,7 @@ class DeletingTest {
     @Test
     void aSearchThatASwapOvertookFindsTheNewIndexAndNotTheEmptiedOne() {
         JsonReply reply = overtakenBySwap(
-                Messages.SearchPartitions.class,
+                IndexerMessages.SearchPartitions.class,
                 () -> rig.client.searching().count("shop", SearchParameters.NONE, "{}".getBytes(UTF_8)));
         assertThat(Rig.JSON.readTree(reply.json()).get("count").intValue()).isEqualTo(8);
     }
@@ -131,7 +131,7 @@ class DeletingTest {
     @Test
     void aGetThatASwapOvertookFindsTheNewIndexAndNotTheEmptiedOne() {
         DocumentClient.Got got = overtakenBySwap(
-                Messages.GetDocument.class, () -> rig.client.documents().get("shop", "id-0"));
+                IndexerMessages.GetDocument.class, () -> rig.client.documents().get("shop", "id-0"));
         assertThat(got.index()).isEqualTo("shop-2");
         assertThat(got.document()).isNotNull();
     }

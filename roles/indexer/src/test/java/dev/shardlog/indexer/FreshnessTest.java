@@ -175,7 +175,7 @@ class FreshnessTest {
         rig.restart("indexer-1", rig.disks.get("indexer-1"));
         assertThatThrownBy(() -> rig.count("shop", ALL))
                 .isInstanceOfSatisfying(
-                        Failure.class, it -> assertThat(it.isPassing()).isTrue());
+                        Failure.class, it -> assertThat(it.isTransient()).isTrue());
         rig.cutFromLog.clear();
         assertThat(rig.count("shop", ALL)).isEqualTo(3);
     }

@@ -2,10 +2,10 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.indexer.query.Crew;
 import dev.shardlog.indexer.query.Finder;
+import dev.shardlog.indexer.query.SegmentWorkers;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.query.Search;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,7 +46,7 @@ class SharedSearchTest {
     void threadsFindWhatOneFinds() throws IOException {
         fillSegments();
         rig.world.wires().drop(message -> {
-            if (message.request() instanceof Messages.SearchPartitions request) {
+            if (message.request() instanceof IndexerMessages.SearchPartitions request) {
                 asked.add(request.search());
             }
             return false;
@@ -55,8 +55,8 @@ class SharedSearchTest {
                 IndexReader partitions = openPartitions()) {
             assertThat(partitions.leaves()).hasSizeGreaterThan(10);
             assertThat(partitions.hasDeletions()).isTrue();
-            Finder alone = new Finder(new Crew(task -> {}, 1, 1));
-            Finder shared = new Finder(new Crew(threads, 4, 1));
+            Finder alone = new Finder(new SegmentWorkers(task -> {}, 1, 1));
+            Finder shared = new Finder(new SegmentWorkers(threads, 4, 1));
             for (String query : QUERIES) {
                 for (String options : OPTIONS) {
                     rig.search("shop", ("{'query':" + query + "," + options + "}").replace('\'', '"'));
@@ -73,8 +73,8 @@ class SharedSearchTest {
     }
 
     /** Past its limit, a total is only a lower bound. */
-    private static List<?> shown(Search search, Messages.Parts found) {
-        Messages.Part part = found.parts().getFirst();
+    private static List<?> shown(Search search, IndexerMessages.Parts found) {
+        IndexerMessages.Part part = found.parts().getFirst();
         assertThat(part.total()).isPositive();
         return List.of(
                 Math.min(part.total(), search.countUpTo() + 1L),

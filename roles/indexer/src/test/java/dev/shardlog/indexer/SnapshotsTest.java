@@ -248,7 +248,8 @@ class SnapshotsTest {
         for (Partition partition : Partition.all(rig.state)) {
             String manifest = Snapshot.of(rig.state, partition).manifest();
             live.add(manifest);
-            live.addAll(Manifest.decode(rig.bucket.objects().get(manifest)).packKeys());
+            live.addAll(
+                    SnapshotManifest.decode(rig.bucket.objects().get(manifest)).packKeys());
         }
         assertThat(rig.bucket.keys("")).containsExactlyElementsOf(live);
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.indexer.files.CheckedFolder;
 import dev.shardlog.indexer.files.PageCache;
-import dev.shardlog.indexer.store.Batch;
-import dev.shardlog.indexer.store.Store;
+import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.indexer.store.RefreshBatch;
 import dev.shardlog.search.Document;
 import dev.shardlog.search.Partition;
 import dev.shardlog.search.mapping.Mapping;
@@ -36,16 +36,16 @@ class StoreTest {
                 return super.openInput(name, context);
             }
         };
-        Store store = new Store(
+        IndexStore store = new IndexStore(
                 new CheckedFolder(disk, new PageCache(0)),
                 "test",
                 Partition.all(new Rig(1, 1, 1).state).getFirst(),
                 new SerialMergeScheduler(),
                 1 << 20);
-        Batch.Change change = new Batch.Change(
+        RefreshBatch.Change change = new RefreshBatch.Change(
                 0, new Mapping("shop", 0, Map.of()), new Document("lamp", 1, 0, "{}".getBytes(UTF_8)), false);
         failing.set(true);
-        assertThatThrownBy(() -> store.write(new Batch(Map.of("shop/lamp", change), List.of(), new long[] {1})))
+        assertThatThrownBy(() -> store.write(new RefreshBatch(Map.of("shop/lamp", change), List.of(), new long[] {1})))
                 .hasMessageContaining("one read fails");
         assertThatThrownBy(store::commit).isInstanceOf(IOException.class);
         store.close();

@@ -40,7 +40,8 @@ class StoredFormatTest {
         String manifest =
                 Snapshot.of(rig.state, Partition.all(rig.state).getFirst()).manifest();
         MemoryFolders disk = new MemoryFolders();
-        for (Manifest.Entry entry : Manifest.decode(objects.get(manifest)).files()) {
+        for (SnapshotManifest.Entry entry :
+                SnapshotManifest.decode(objects.get(manifest)).files()) {
             try (IndexOutput out = disk.open(0).createOutput(entry.file().name(), IOContext.DEFAULT)) {
                 for (int at = 0; at < entry.file().length(); at++) {
                     out.writeByte(objects.get(entry.packAt(at))[(int) (entry.offset() + at) % entry.packBytes()]);

@@ -39,7 +39,7 @@ final class Consensus {
             Network network,
             Address self,
             List<Address> members,
-            Store store,
+            MemberStore store,
             Feed feed,
             AwakeClock clock,
             MetadataTuning tuning) {

@@ -134,7 +134,7 @@ final class Gate {
                         },
                         failure -> {
                             asked.remove(member);
-                            objections.put(member, failure.isPassing() ? "" : " (" + failure.getMessage() + ")");
+                            objections.put(member, failure.isTransient() ? "" : " (" + failure.getMessage() + ")");
                         });
             }
         }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One member of the metadata store. It waits at its {@link Gate}, stores what it learned there, and then runs Raft. */
 public final class MetadataMember {
     /** The parts that exist once the gate is passed. */
-    private record Running(Store store, Consensus consensus, FailureDetector detector) {}
+    private record Running(MemberStore store, Consensus consensus, FailureDetector detector) {}
 
     private final Loop loop;
     private final Network network;
@@ -72,7 +72,7 @@ public final class MetadataMember {
         loop.when(
                 opened.passed()
                         .thenCompose(image -> loop.worker("metadata-start").run(() -> {
-                            Store.write(disk, image);
+                            MemberStore.write(disk, image);
                             return image;
                         })),
                 this::run,
@@ -87,10 +87,10 @@ public final class MetadataMember {
      */
     public static void create(Disk disk, Command.Create create) {
         try {
-            if (disk.list().contains(Store.FILE)) {
+            if (disk.list().contains(MemberStore.FILE)) {
                 throw Failure.conflict("this metadata member's folder holds a cluster already");
             }
-            Store.write(disk, Image.created(create));
+            MemberStore.write(disk, Image.created(create));
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -116,7 +116,7 @@ public final class MetadataMember {
 
     private static StoreFormat.Contents read(Disk disk) {
         try {
-            return Store.read(disk);
+            return MemberStore.read(disk);
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -124,7 +124,7 @@ public final class MetadataMember {
 
     private void run(Image image) {
         try {
-            Store store = new Store(loop, disk, image, tuning.compactBytes());
+            MemberStore store = new MemberStore(loop, disk, image, tuning.compactBytes());
             AwakeClock clock = new AwakeClock(loop);
             Consensus consensus = new Consensus(loop, network, self, members, store, feed, clock, tuning);
             running = new Running(store, consensus, new FailureDetector(loop, network, clock, consensus, feed));

@@ -12,12 +12,12 @@ import io.microraft.persistence.RaftStore;
 import java.io.IOException;
 import java.util.List;
 
-/** Gives MicroRaft the {@link Store}. Any error stops the node, a full disk included. */
+/** Gives MicroRaft the {@link MemberStore}. Any error stops the node, a full disk included. */
 final class RaftStorage implements RaftStore {
     private final Loop loop;
-    private final Store store;
+    private final MemberStore store;
 
-    RaftStorage(Loop loop, Store store) {
+    RaftStorage(Loop loop, MemberStore store) {
         this.loop = loop;
         this.store = store;
     }

@@ -3,7 +3,7 @@
  *
  * <p>Start with {@link dev.shardlog.metadata.MetadataMember}, which lists every request that a member serves. A member
  * first waits at its {@code Gate}, because Raft trusts a disk and this system does not. The gate yields an
- * {@code Image}: a term, a snapshot and a log. The {@code Store} keeps that image as {@code Change}s in one file of
+ * {@code Image}: a term, a snapshot and a log. The {@code MemberStore} keeps that image as {@code Change}s in one file of
  * {@code StoreFormat}.
  *
  * <p>{@code Consensus} and the {@code Raft*} classes are all that know the library. They give it the node's loop, clock,

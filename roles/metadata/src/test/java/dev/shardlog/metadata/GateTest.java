@@ -111,7 +111,7 @@ final class GateTest {
 
         rig.write(rig.client(), 40, 43);
         rig.losePower(0);
-        rig.nodes[0].disk().flipBit(Store.FILE, rig.nodes[0].disk().usedBytes() - 200);
+        rig.nodes[0].disk().flipBit(MemberStore.FILE, rig.nodes[0].disk().usedBytes() - 200);
         rig.restart(0);
         assertWaits(rig, 0, "empty or damaged");
     }

@@ -231,7 +231,7 @@ final class MetadataClientTest {
         rig.nodes[rig.follower(2)].kill();
         List<CompletableFuture<ClusterState>> calls = List.of(client.sync(), client.commit(new Command.Fence(1)));
         rig.runMillis(2200);
-        assertThat(calls).allMatch(call -> Failure.of(call.exceptionNow()).isPassing());
+        assertThat(calls).allMatch(call -> Failure.of(call.exceptionNow()).isTransient());
         rig.runMillis(2000);
         assertThat(client.reachable()).isFalse();
     }

@@ -125,7 +125,9 @@ final class RandomFaultsTest {
                         again.run();
                     },
                     failure -> {
-                        assertThat(failure.isPassing()).as(failure.getMessage()).isTrue();
+                        assertThat(failure.isTransient())
+                                .as(failure.getMessage())
+                                .isTrue();
                         again.run();
                     });
         }
@@ -193,9 +195,9 @@ final class RandomFaultsTest {
         }
 
         private void flipABit(SimDisk disk) {
-            if (disk.list().contains(Store.FILE)) {
-                try (Disk.File file = disk.open(Store.FILE)) {
-                    disk.flipBit(Store.FILE, random.nextLong(file.size()));
+            if (disk.list().contains(MemberStore.FILE)) {
+                try (Disk.File file = disk.open(MemberStore.FILE)) {
+                    disk.flipBit(MemberStore.FILE, random.nextLong(file.size()));
                 } catch (IOException impossible) {
                     throw new UncheckedIOException(impossible);
                 }

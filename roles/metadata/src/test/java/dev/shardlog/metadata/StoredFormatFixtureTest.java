@@ -93,7 +93,7 @@ final class StoredFormatFixtureTest {
         Rig rig = new Rig(1, 1);
         SimDisk disk = rig.emptyDisk();
         try (InputStream fixture = requireNonNull(getClass().getResourceAsStream("/format-1." + kind + ".log"))) {
-            disk.replace(Store.FILE, fixture.readAllBytes());
+            disk.replace(MemberStore.FILE, fixture.readAllBytes());
         }
         rig.start(0, disk);
         rig.settle();
@@ -158,7 +158,7 @@ final class StoredFormatFixtureTest {
     }
 
     private static void save(Disk disk, Path fixture) throws IOException {
-        try (Disk.File file = disk.open(Store.FILE)) {
+        try (Disk.File file = disk.open(MemberStore.FILE)) {
             ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
             file.read(0, bytes);
             Files.write(fixture, bytes.array());

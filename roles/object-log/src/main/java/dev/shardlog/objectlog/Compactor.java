@@ -35,8 +35,8 @@ final class Compactor {
 
     private final ServiceContext context;
     private final Loop loop;
-    private final Store reads;
-    private final Store writes;
+    private final BucketQueue reads;
+    private final BucketQueue writes;
     private final PackSweeper sweeper;
     private int nextShard;
 
@@ -49,7 +49,7 @@ final class Compactor {
     }
 
     /** Packs what is due, up to the memory of one round. It gives the number of packs stored, and never fails. */
-    CompletableFuture<Integer> round(Catalog catalog) {
+    CompletableFuture<Integer> round(ObjectIndex catalog) {
         List<PackDraft> drafts = plan(catalog);
         Map<String, PackDraft> byKey = new LinkedHashMap<>();
         Map<Long, List<Source>> byObject = new TreeMap<>();
@@ -77,7 +77,7 @@ final class Compactor {
     }
 
     /** A shard is due when one of its segments is. Its younger ended segments go along, which makes fewer packs. */
-    private List<PackDraft> plan(Catalog catalog) {
+    private List<PackDraft> plan(ObjectIndex catalog) {
         NavigableSet<Integer> due = new TreeSet<>();
         catalog.endedAtNs().forEach((segment, sinceNs) -> {
             if (loop.hasElapsed(sinceNs, context.tuning().packAfter())) {
@@ -129,7 +129,7 @@ final class Compactor {
                 });
     }
 
-    private CompletableFuture<Boolean> store(Catalog catalog, String key, PackDraft draft) {
+    private CompletableFuture<Boolean> store(ObjectIndex catalog, String key, PackDraft draft) {
         return writes.put(key, draft.contents()).handle((done, error) -> {
             sweeper.watch(draft.sources().getLast().segment());
             if (error != null) {

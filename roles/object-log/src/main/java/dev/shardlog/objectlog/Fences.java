@@ -19,14 +19,14 @@ final class Fences {
 
     private final Loop loop;
     private final Bucket bucket;
-    private final Store store;
+    private final BucketQueue store;
     private final Registry registry;
     private boolean registryIsPrompt = true;
 
     Fences(Loop loop, Bucket bucket, Registry registry) {
         this.loop = loop;
         this.bucket = bucket;
-        this.store = new Store(loop, bucket, 4);
+        this.store = new BucketQueue(loop, bucket, 4);
         this.registry = registry;
     }
 

@@ -30,7 +30,7 @@ final class Fetcher {
     private static final int REQUEST_COST_BYTES = 128 << 10;
 
     private final Loop loop;
-    private final Store store;
+    private final BucketQueue store;
     private final ObjectCache recent;
     private final ObjectCache old;
     private final Map<String, CompletableFuture<Optional<byte[]>>> loading = new HashMap<>();
@@ -38,7 +38,7 @@ final class Fetcher {
     private final long maxLoadingBytes;
     private long loadingBytes;
 
-    Fetcher(ServiceContext context, Store store) {
+    Fetcher(ServiceContext context, BucketQueue store) {
         this.loop = context.loop();
         this.store = store;
         this.maxLoadingBytes = context.tuning().shareBytes();

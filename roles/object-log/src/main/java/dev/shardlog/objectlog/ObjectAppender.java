@@ -59,8 +59,8 @@ final class ObjectAppender implements Loglet.Appender {
     }
 
     @Override
-    public long headwayNs() {
-        return link.headwayNs();
+    public long progressNs() {
+        return link.progressNs();
     }
 
     void markFull() {

@@ -9,9 +9,9 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.Messages.ReadUploads;
-import dev.shardlog.objectlog.Messages.SealUploads;
-import dev.shardlog.objectlog.Messages.Tail;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
+import dev.shardlog.objectlog.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.ServiceMessages.Tail;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -73,7 +73,7 @@ public final class ObjectBackend implements Backend {
 
     private boolean qualifies(Registry.Server server, Predicate<ServiceLink> test) {
         ServiceLink link = links.get(server.holder());
-        return Heirs.isUp(server) && (link == null || test.test(link));
+        return RecoveryOwners.isUp(server) && (link == null || test.test(link));
     }
 
     private ServiceLink link(Placement.Holder holder) {
@@ -126,7 +126,7 @@ public final class ObjectBackend implements Backend {
         /** Turns to another service only once this one fails {@code fit}, since a seal there may fence the holder. */
         private <R> CompletableFuture<R> ask(
                 Request<R> request, Predicate<ServiceLink> fit, Duration holderTimeout, int tries) {
-            List<Registry.Server> line = Heirs.of(holder.incarnation(), registry.servers());
+            List<Registry.Server> line = RecoveryOwners.of(holder.incarnation(), registry.servers());
             if (line.isEmpty()) {
                 return failedFuture(Failure.retryable("no object-log service has started"));
             }
@@ -139,7 +139,7 @@ public final class ObjectBackend implements Backend {
                     .call(server.address(), request, timeout)
                     .exceptionallyCompose(error -> {
                         Failure failure = Failure.of(error);
-                        boolean another = failure.isPassing()
+                        boolean another = failure.isTransient()
                                 && tries > 1
                                 && !qualifies(server, fit)
                                 && line.stream().anyMatch(each -> qualifies(each, fit));

@@ -6,13 +6,13 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.Messages.ProbeUploader;
-import dev.shardlog.objectlog.Messages.Progress;
-import dev.shardlog.objectlog.Messages.Pulse;
-import dev.shardlog.objectlog.Messages.ReadUploads;
-import dev.shardlog.objectlog.Messages.SealUploads;
-import dev.shardlog.objectlog.Messages.Tail;
-import dev.shardlog.objectlog.Messages.UploadBlocks;
+import dev.shardlog.objectlog.ServiceMessages.ProbeUploader;
+import dev.shardlog.objectlog.ServiceMessages.Progress;
+import dev.shardlog.objectlog.ServiceMessages.Pulse;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
+import dev.shardlog.objectlog.ServiceMessages.SealUploads;
+import dev.shardlog.objectlog.ServiceMessages.Tail;
+import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -39,9 +39,9 @@ public final class ObjectLog {
     private final ServiceContext context;
     private final Network network;
     private final Fences fences;
-    private final Surveys surveys;
+    private final BucketScans surveys;
     private final Fetcher fetcher;
-    private Intake intake;
+    private UploadIntake intake;
 
     /** The bucket must be this backend's alone. */
     public ObjectLog(
@@ -49,15 +49,15 @@ public final class ObjectLog {
         context = new ServiceContext(loop, bucket, registry, presence, tuning);
         this.network = network;
         fences = new Fences(loop, bucket, registry);
-        surveys = new Surveys(context, fences);
-        Store reads = context.lane(PARALLEL_READS);
+        surveys = new BucketScans(context, fences);
+        BucketQueue reads = context.lane(PARALLEL_READS);
         fetcher = new Fetcher(context, reads);
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
         network.serve(SealUploads.class, this::seal);
         network.serve(ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads))::read);
         network.serve(ProbeUploader.class, probe -> completedFuture(new Pulse(intake().isStalled())));
-        new Janitor(context, surveys).start();
+        new Cleaner(context, surveys).start();
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
@@ -66,7 +66,7 @@ public final class ObjectLog {
     }
 
     /** The current incarnation's. The node also gets a new incarnation when an operator declares it lost. */
-    private Intake intake() {
+    private UploadIntake intake() {
         if (intake.incarnation() != context.presence().incarnation()) {
             intake.retire();
             intake = newIntake();
@@ -74,9 +74,9 @@ public final class ObjectLog {
         return intake;
     }
 
-    private Intake newIntake() {
+    private UploadIntake newIntake() {
         long incarnation = context.presence().incarnation();
-        return new Intake(context, surveys.of(incarnation).catalog(), fetcher, fences, () -> renew(incarnation));
+        return new UploadIntake(context, surveys.of(incarnation).catalog(), fetcher, fences, () -> renew(incarnation));
     }
 
     private void renew(long fenced) {
@@ -90,7 +90,7 @@ public final class ObjectLog {
 
     private CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
         if (request.incarnation() != context.presence().incarnation()) {
-            throw Intake.over();
+            throw UploadIntake.over();
         }
         return intake().append(request, earlyParts);
     }
@@ -105,7 +105,7 @@ public final class ObjectLog {
         }
         // The asker may be the one that is cut off, and a fence ends every segment of the holder.
         return context.registry().servers().stream()
-                .filter(server -> server.incarnation() == request.incarnation() && Heirs.isUp(server))
+                .filter(server -> server.incarnation() == request.incarnation() && RecoveryOwners.isUp(server))
                 .filter(server -> !server.name().equals(context.presence().name()))
                 .findFirst()
                 .map(holder -> network.call(holder.address(), request, HOLDER_PATIENCE)

@@ -91,7 +91,7 @@ final class PackDraft {
     }
 
     /** Tells the catalog that every copy of the packed runs may go. */
-    void releaseFrom(Catalog catalog) {
+    void releaseFrom(ObjectIndex catalog) {
         Map<SegmentId, Set<Long>> packed = new TreeMap<>();
         for (Source source : sources) {
             packed.computeIfAbsent(source.segment(), id -> new HashSet<>())

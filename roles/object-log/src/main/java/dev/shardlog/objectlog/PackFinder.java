@@ -19,17 +19,17 @@ final class PackFinder {
     private static final int SHARDS_KEPT = 1024;
     private static final int PACKS_KEPT_PER_SHARD = 3;
 
-    private final Store store;
+    private final BucketQueue store;
 
     /** The tables that were read last, since a reader mostly goes on in the same pack. */
     private final LinkedHashMap<Integer, Deque<Map<SegmentId, Extents>>> tables = new LinkedHashMap<>(16, 0.75f, true);
 
-    PackFinder(Store store) {
+    PackFinder(BucketQueue store) {
         this.store = store;
     }
 
     /** One range of one pack that covers the read's offset, or empty if no pack does. */
-    CompletableFuture<Optional<Extent>> find(Messages.ReadUploads read) {
+    CompletableFuture<Optional<Extent>> find(ServiceMessages.ReadUploads read) {
         for (Map<SegmentId, Extents> table : tablesOf(read.segment().shard())) {
             Optional<Extent> range = range(table, read);
             if (range.isPresent()) {
@@ -44,7 +44,7 @@ final class PackFinder {
     }
 
     /** Packs overlap only after a crash or a race, so the first key is nearly always the one. */
-    private CompletableFuture<Optional<Extent>> search(Messages.ReadUploads read, String startAfter) {
+    private CompletableFuture<Optional<Extent>> search(ServiceMessages.ReadUploads read, String startAfter) {
         return store.list(Keys.packs(read.segment().shard()), startAfter).thenCompose(page -> {
             Optional<Keys.Pack> candidate = page.items().stream()
                     .flatMap(item -> Keys.parsePack(item.key()).stream())
@@ -83,7 +83,7 @@ final class PackFinder {
     }
 
     /** Consecutive runs of a segment lie side by side in a pack. */
-    private static Optional<Extent> range(Map<SegmentId, Extents> table, Messages.ReadUploads read) {
+    private static Optional<Extent> range(Map<SegmentId, Extents> table, ServiceMessages.ReadUploads read) {
         return Optional.ofNullable(table.get(read.segment()))
                 .flatMap(extents ->
                         extents.from(read.offset(), read.limit(), read.maxBytes(), Integer.MAX_VALUE).stream()

@@ -25,7 +25,7 @@ final class PackSweeper {
     private static final int LISTINGS_PER_ROUND = 8;
 
     private final Registry registry;
-    private final Store store;
+    private final BucketQueue store;
 
     /** By shard, the last segment of the oldest known pack. */
     private final NavigableMap<Integer, SegmentId> watched = new TreeMap<>();

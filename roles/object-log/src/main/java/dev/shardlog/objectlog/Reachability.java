@@ -60,7 +60,7 @@ final class Reachability {
         refusals = 0;
     }
 
-    void heard(Messages.Pulse pulse) {
+    void heard(ServiceMessages.Pulse pulse) {
         heard();
         stalled = pulse.stalled();
         pulsesOwed = Math.max(0, pulsesOwed - 1);

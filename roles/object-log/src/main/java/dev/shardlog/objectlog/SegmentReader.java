@@ -6,7 +6,7 @@ import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
-import dev.shardlog.objectlog.Messages.ReadUploads;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -29,19 +29,19 @@ final class SegmentReader {
     private static final int MAX_EXTENTS = 256;
 
     private final ServiceContext context;
-    private final Surveys surveys;
+    private final BucketScans surveys;
     private final Fetcher fetcher;
     private final PackFinder packs;
     private long readingBytes;
 
-    SegmentReader(ServiceContext context, Surveys surveys, Fetcher fetcher, PackFinder packs) {
+    SegmentReader(ServiceContext context, BucketScans surveys, Fetcher fetcher, PackFinder packs) {
         this.context = context;
         this.surveys = surveys;
         this.fetcher = fetcher;
         this.packs = packs;
     }
 
-    CompletableFuture<Messages.Blocks> read(ReadUploads asked) {
+    CompletableFuture<ServiceMessages.Blocks> read(ReadUploads asked) {
         if (asked.offset() < 0
                 || asked.limit() <= asked.offset()
                 || asked.segment().shard() < 0) {
@@ -74,7 +74,7 @@ final class SegmentReader {
                 LOG.warn(missing);
                 throw Failure.unknown(missing);
             }
-            return new Messages.Blocks(Block.join(select(read, blocks)));
+            return new ServiceMessages.Blocks(Block.join(select(read, blocks)));
         });
     }
 
@@ -85,7 +85,7 @@ final class SegmentReader {
     }
 
     private CompletableFuture<List<Block>> search(ReadUploads read) {
-        Survey survey = surveys.of(read.incarnation());
+        BucketScan survey = surveys.of(read.incarnation());
         CompletableFuture<List<Block>> found = fromShared(survey.catalog(), read);
         if (context.registry().fate(read.segment()) instanceof Fate.Ended) {
             found = orElse(found, () -> fromPacks(read));
@@ -95,7 +95,7 @@ final class SegmentReader {
     }
 
     /** A survey that fails on some other object may still have found this one. */
-    private CompletableFuture<List<Block>> afterSurvey(Survey survey, ReadUploads read) {
+    private CompletableFuture<List<Block>> afterSurvey(BucketScan survey, ReadUploads read) {
         CompletableFuture<Done> surveyed = survey.refresh();
         return orElse(
                 surveyed.exceptionally(error -> Done.DONE).thenCompose(done -> fromShared(survey.catalog(), read)),
@@ -108,7 +108,7 @@ final class SegmentReader {
     }
 
     /** Fetches in parallel, and returns what comes before the first extent that cannot be had. */
-    private CompletableFuture<List<Block>> fromShared(Catalog catalog, ReadUploads read) {
+    private CompletableFuture<List<Block>> fromShared(ObjectIndex catalog, ReadUploads read) {
         List<Extent> extents =
                 catalog.extents(read.segment()).from(read.offset(), read.limit(), read.maxBytes(), MAX_EXTENTS);
         List<CompletableFuture<Optional<List<Block>>>> fetches = extents.stream()

@@ -9,7 +9,7 @@ import java.util.List;
 /** What every part of a service works with. */
 record ServiceContext(Loop loop, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
     int liveServices() {
-        return (int) registry.servers().stream().filter(Heirs::isUp).count();
+        return (int) registry.servers().stream().filter(RecoveryOwners::isUp).count();
     }
 
     /** Whether it falls to this service to look after an incarnation's objects. */
@@ -17,11 +17,11 @@ record ServiceContext(Loop loop, Bucket bucket, Registry registry, Presence pres
         if (incarnation == presence.incarnation()) {
             return true;
         }
-        List<Registry.Server> line = Heirs.of(incarnation, registry.servers());
+        List<Registry.Server> line = RecoveryOwners.of(incarnation, registry.servers());
         return !line.isEmpty() && line.getFirst().name().equals(presence.name());
     }
 
-    Store lane(int width) {
-        return new Store(loop, bucket, width);
+    BucketQueue lane(int width) {
+        return new BucketQueue(loop, bucket, width);
     }
 }

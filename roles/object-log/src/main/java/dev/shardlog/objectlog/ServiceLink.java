@@ -5,9 +5,9 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.Messages.ProbeUploader;
-import dev.shardlog.objectlog.Messages.Progress;
-import dev.shardlog.objectlog.Messages.UploadBlocks;
+import dev.shardlog.objectlog.ServiceMessages.ProbeUploader;
+import dev.shardlog.objectlog.ServiceMessages.Progress;
+import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's traffic with one incarnation of one service. */
 final class ServiceLink {
     private static final Duration FLUSH_GAP = Duration.ofMillis(2);
-    private static final Duration APPEND_TIMEOUT = Intake.PATIENCE.plusSeconds(1);
+    private static final Duration APPEND_TIMEOUT = UploadIntake.PATIENCE.plusSeconds(1);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
@@ -54,7 +54,7 @@ final class ServiceLink {
     /** A refusal wastes every message behind it too, so the link then sends less, and slowly more again. */
     private long windowBytes = MAX_IN_FLIGHT_BYTES;
 
-    private long headwayNs = Long.MIN_VALUE;
+    private long progressNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private boolean backingOff;
     private boolean over;
@@ -72,8 +72,8 @@ final class ServiceLink {
     }
 
     /** When the service last confirmed a block of any segment. */
-    long headwayNs() {
-        return headwayNs;
+    long progressNs() {
+        return progressNs;
     }
 
     boolean isWell() {
@@ -134,7 +134,7 @@ final class ServiceLink {
 
     void tick() {
         boolean busy = !calls.isEmpty() || appenders.stream().anyMatch(ObjectAppender::isWaiting);
-        if (server == null || !(busy || (reachability.needsProbing() && Heirs.isUp(server)))) {
+        if (server == null || !(busy || (reachability.needsProbing() && RecoveryOwners.isUp(server)))) {
             return;
         }
         if (reachability.probed()) {
@@ -165,7 +165,7 @@ final class ServiceLink {
     private void flush() {
         if (over) {
             closed.clear();
-            List.copyOf(appenders).forEach(appender -> appender.breakOff(Intake.over()));
+            List.copyOf(appenders).forEach(appender -> appender.breakOff(UploadIntake.over()));
             return;
         }
         while (server != null && !backingOff && inFlightBytes < windowBytes && !(ready.isEmpty() && closed.isEmpty())) {
@@ -218,7 +218,7 @@ final class ServiceLink {
     private void apply(List<Sent> sent, Progress progress) {
         reachability.heard();
         if (progress.durable().length > 0) {
-            headwayNs = loop.nowNs();
+            progressNs = loop.nowNs();
         }
         forEach(sent, progress.crowded(), block -> block.appender().markFull());
         forEach(sent, progress.durable(), block -> block.appender().confirm(block.next()));

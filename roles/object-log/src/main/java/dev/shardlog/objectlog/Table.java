@@ -117,7 +117,7 @@ record Table(long sequence, List<Run> runs) {
     }
 
     /** The table of a stored object, or empty if the object is gone. */
-    static CompletableFuture<Optional<Table>> fetch(Store store, String key) {
+    static CompletableFuture<Optional<Table>> fetch(BucketQueue store, String key) {
         return store.get(key, 0, FIRST_READ_BYTES)
                 .thenCompose(start -> start.isPresent() && sizeAt(start.get(), 0) > FIRST_READ_BYTES
                         ? store.get(key, 0, sizeAt(start.get(), 0))

@@ -26,7 +26,7 @@ final class Uploader {
     /** Hears the outcome of uploads. */
     interface Listener {
         /** These parts are durable, and any sealer will find them. */
-        void stored(List<Batch.Part> parts);
+        void stored(List<UploadBatch.Part> parts);
 
         void fenced();
     }
@@ -40,14 +40,14 @@ final class Uploader {
     private final ServiceContext context;
     private final Loop loop;
     private final ObjectTuning tuning;
-    private final Catalog catalog;
+    private final ObjectIndex catalog;
     private final Fetcher fetcher;
     private final Fences fences;
     private final Listener listener;
     private final Hedging hedging;
-    private final Set<Batch> unconfirmed = new LinkedHashSet<>();
+    private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
     private final List<Table> undescribed = new ArrayList<>();
-    private @Nullable Batch filling;
+    private @Nullable UploadBatch filling;
     private long unconfirmedBytes;
 
     private long uploadingBytes;
@@ -63,7 +63,7 @@ final class Uploader {
     private long awaitsSinceNs;
     private boolean probing;
 
-    Uploader(ServiceContext context, Catalog catalog, Fetcher fetcher, Fences fences, Listener listener) {
+    Uploader(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Listener listener) {
         this.context = context;
         this.loop = context.loop();
         this.tuning = context.tuning();
@@ -85,9 +85,9 @@ final class Uploader {
         return awaitsStore && loop.hasElapsed(awaitsSinceNs, STALL);
     }
 
-    void add(OpenSegment segment, Block block) {
+    void add(UploadingSegment segment, Block block) {
         if (filling == null || filling.bytes() >= tuning.objectBytes()) {
-            filling = new Batch();
+            filling = new UploadBatch();
             unconfirmed.add(filling);
         }
         filling.add(segment, block);
@@ -132,7 +132,7 @@ final class Uploader {
         if (unconfirmed.isEmpty()) {
             return;
         }
-        List<Batch> cargo = hasRoom() ? chooseCargo() : List.of();
+        List<UploadBatch> cargo = hasRoom() ? chooseCargo() : List.of();
         int puts = cargo.isEmpty() ? 1 : upload(cargo);
         long gapNs = tuning.flushGapNs(context.liveServices());
         long backoffNs = Math.min(MAX_BACKOFF_NS, gapNs * (failuresInARow / 2));
@@ -151,10 +151,10 @@ final class Uploader {
     }
 
     /** First what has no copy in flight, then what may ride along or is overdue, each oldest first. */
-    private List<Batch> chooseCargo() {
-        List<Batch> cargo = new ArrayList<>();
+    private List<UploadBatch> chooseCargo() {
+        List<UploadBatch> cargo = new ArrayList<>();
         long bytes = 0;
-        for (Batch batch : unconfirmed) {
+        for (UploadBatch batch : unconfirmed) {
             if (batch.copiesInFlight() == 0 && bytes < tuning.objectBytes()) {
                 cargo.add(batch);
                 bytes += batch.bytes();
@@ -162,7 +162,7 @@ final class Uploader {
         }
         hedging.sentNew(bytes, loop.nowNs());
         boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
-        for (Batch batch : unconfirmed) {
+        for (UploadBatch batch : unconfirmed) {
             if (bytes + batch.bytes() <= tuning.objectBytes()
                     && ((rides && batch.copiesInFlight() == 1) || (isOverdue(batch) && hedging.spend(batch.bytes())))) {
                 cargo.add(batch);
@@ -172,16 +172,16 @@ final class Uploader {
         return cargo;
     }
 
-    private boolean isOverdue(Batch batch) {
+    private boolean isOverdue(UploadBatch batch) {
         return batch.copiesInFlight() > 0
                 && batch.copiesInFlight() < MAX_COPIES
                 && loop.hasElapsed(batch.sentAtNs(), tuning.carryAfter());
     }
 
     /** Returns how many requests it took. */
-    private int upload(List<Batch> cargo) {
-        List<Batch.Part> parts = new ArrayList<>();
-        for (Batch batch : cargo) {
+    private int upload(List<UploadBatch> cargo) {
+        List<UploadBatch.Part> parts = new ArrayList<>();
+        for (UploadBatch batch : cargo) {
             parts.addAll(batch.wanted());
             batch.sent(loop.nowNs());
             if (batch.equals(filling)) {
@@ -190,9 +190,10 @@ final class Uploader {
         }
         // In shard order, so that compaction gets a group of shards in one range.
         parts.sort(
-                Comparator.comparing((Batch.Part part) -> part.segment().id()).thenComparingLong(Batch.Part::offset));
-        Table table =
-                new Table(nextSequence++, parts.stream().map(Batch.Part::run).toList());
+                Comparator.comparing((UploadBatch.Part part) -> part.segment().id())
+                        .thenComparingLong(UploadBatch.Part::offset));
+        Table table = new Table(
+                nextSequence++, parts.stream().map(UploadBatch.Part::run).toList());
         byte[] object = table.allocateObject();
         ByteBuffer body = ByteBuffer.wrap(object).position(table.bytes());
         parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(body)));
@@ -202,7 +203,7 @@ final class Uploader {
         return puts;
     }
 
-    private void put(Table table, byte[] object, int puts, List<Batch> cargo) {
+    private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
         if (!awaitsStore) {
             awaitsStore = true;
             awaitsSinceNs = loop.nowNs();
@@ -227,7 +228,7 @@ final class Uploader {
                     if (++failuresInARow == 10) {
                         LOG.warn("uploads keep failing: {}", failure.getMessage());
                     }
-                    cargo.forEach(Batch::copyFailed);
+                    cargo.forEach(UploadBatch::copyFailed);
                 });
     }
 
@@ -259,9 +260,9 @@ final class Uploader {
         failuresInARow = 0;
     }
 
-    private void confirm(List<Batch> cargo) {
-        List<Batch.Part> parts = new ArrayList<>();
-        for (Batch batch : cargo) {
+    private void confirm(List<UploadBatch> cargo) {
+        List<UploadBatch.Part> parts = new ArrayList<>();
+        for (UploadBatch batch : cargo) {
             if (unconfirmed.contains(batch)) {
                 parts.addAll(batch.wanted());
                 hedging.earn(batch.bytes());
@@ -273,7 +274,7 @@ final class Uploader {
         }
     }
 
-    private void forget(Batch batch) {
+    private void forget(UploadBatch batch) {
         unconfirmed.remove(batch);
         unconfirmedBytes -= batch.bytes();
         batch.clear();

@@ -7,13 +7,13 @@
  * <p>{@link dev.shardlog.objectlog.ObjectLog} is the service. It has no disk.
  *
  * <ul>
- *   <li><b>Append.</b> {@code Intake} puts each segment's blocks in order, {@code Uploader} stores many segments in
+ *   <li><b>Append.</b> {@code UploadIntake} puts each segment's blocks in order, {@code Uploader} stores many segments in
  *       one object, and {@code Fences} is asked before anything is confirmed.
- *   <li><b>Find.</b> Every object starts with a {@code Table}. A {@code Catalog} holds the tables of one incarnation's
- *       shared objects, and a {@code Survey} rebuilds it from the store.
+ *   <li><b>Find.</b> Every object starts with a {@code Table}. A {@code ObjectIndex} holds the tables of one incarnation's
+ *       shared objects, and a {@code BucketScan} rebuilds it from the store.
  *   <li><b>Read.</b> {@code SegmentReader} looks in the catalog and then asks {@code PackFinder}; {@code Fetcher} gets
  *       the bytes.
- *   <li><b>Clean.</b> {@code Janitor} deletes what is dead, {@code Compactor} regroups what lives long into packs of
+ *   <li><b>Clean.</b> {@code Cleaner} deletes what is dead, {@code Compactor} regroups what lives long into packs of
  *       one shard, and {@code PackSweeper} deletes those.
  * </ul>
  *

@@ -80,8 +80,8 @@ class CostTest {
             scene.pass(10);
         }
         assertThat(outage.hits()).as("attempts slow down").isBetween(10, 100);
-        Messages.UploadBlocks more =
-                new Messages.UploadBlocks(scene.holder(appender).incarnation(), new byte[0], List.of());
+        ServiceMessages.UploadBlocks more =
+                new ServiceMessages.UploadBlocks(scene.holder(appender).incarnation(), new byte[0], List.of());
         assertThatThrownBy(() -> scene.world.await(
                         scene.otherNode.network().call(World.addressOf("log-0"), more, Duration.ofSeconds(1))))
                 .isInstanceOfSatisfying(
@@ -99,7 +99,7 @@ class CostTest {
         scene.bucket.setSpeed(Speed.S3);
         long[] sentBytes = {0};
         scene.world.wires().drop(message -> {
-            if (!message.answer() && message.request() instanceof Messages.UploadBlocks upload) {
+            if (!message.answer() && message.request() instanceof ServiceMessages.UploadBlocks upload) {
                 sentBytes[0] += upload.blocks().length;
             }
             return false;

@@ -178,7 +178,8 @@ class FencingTest {
                         .network()
                         .call(
                                 World.addressOf(sameName ? "log-0" : "log-1"),
-                                new Messages.UploadBlocks(scene.holder(appender).incarnation(), next, List.of()),
+                                new ServiceMessages.UploadBlocks(
+                                        scene.holder(appender).incarnation(), next, List.of()),
                                 Duration.ofSeconds(1))))
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.SEALED));
@@ -208,8 +209,8 @@ class FencingTest {
         Wires.Rule delayed = scene.world
                 .wires()
                 .hold(message -> !message.answer()
-                        && (message.request() instanceof Messages.UploadBlocks
-                                || message.request() instanceof Messages.SealUploads));
+                        && (message.request() instanceof ServiceMessages.UploadBlocks
+                                || message.request() instanceof ServiceMessages.SealUploads));
         appender.appendBlocks(1);
         scene.otherNode.detach(scene.loglet(appender).findTail());
         scene.pass(10);

@@ -1,6 +1,6 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.objectstore.Messages.Page;
+import dev.shardlog.objectstore.StoreMessages.Page;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      *
      * @param byNode leaves out the nodes that have nothing
      */
-    record Row(Entry newest, Map<Integer, Entry> byNode) {
+    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode) {
         boolean hasNewest(int node) {
             return newest.equals(byNode.get(node));
         }
@@ -31,22 +31,22 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
     }
 
     static Comparison of(Map<Integer, Page> pages) {
-        NavigableMap<String, Map<Integer, Entry>> byKey = new TreeMap<>(Entry.KEY_ORDER);
+        NavigableMap<String, Map<Integer, KeyVersion>> byKey = new TreeMap<>(KeyVersion.KEY_ORDER);
         String reach = null;
         for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
-            List<Entry> entries = answer.getValue().entries();
-            for (Entry entry : entries) {
+            List<KeyVersion> entries = answer.getValue().entries();
+            for (KeyVersion entry : entries) {
                 byKey.computeIfAbsent(entry.key(), key -> new TreeMap<>()).put(answer.getKey(), entry);
             }
             if (answer.getValue().truncated()
                     && (reach == null
-                            || Entry.KEY_ORDER.compare(entries.getLast().key(), reach) < 0)) {
+                            || KeyVersion.KEY_ORDER.compare(entries.getLast().key(), reach) < 0)) {
                 reach = entries.getLast().key();
             }
         }
         List<Row> rows = new ArrayList<>();
-        for (Map<Integer, Entry> byNode : (reach == null ? byKey : byKey.headMap(reach, true)).values()) {
-            Entry newest = byNode.values().stream()
+        for (Map<Integer, KeyVersion> byNode : (reach == null ? byKey : byKey.headMap(reach, true)).values()) {
+            KeyVersion newest = byNode.values().stream()
                     .reduce((one, other) -> one.newerThan(other) ? one : other)
                     .orElseThrow();
             rows.add(new Row(newest, byNode));

@@ -2,13 +2,13 @@ package dev.shardlog.objectstore;
 
 import java.util.List;
 
-/** An {@link ObjectFile} on the shelf, and how many of its entries still count. Readers count too, so none sees it go. */
+/** An {@link ObjectFile} on this disk, and how many of its entries still count. Readers count too, so none sees it go. */
 final class HeldFile {
     private final String name;
-    private final List<Entry> entries;
+    private final List<KeyVersion> entries;
     private int uses = 1;
 
-    HeldFile(String name, List<Entry> entries) {
+    HeldFile(String name, List<KeyVersion> entries) {
         this.name = name;
         this.entries = List.copyOf(entries);
     }
@@ -17,7 +17,7 @@ final class HeldFile {
         return name;
     }
 
-    List<Entry> entries() {
+    List<KeyVersion> entries() {
         return entries;
     }
 

@@ -68,8 +68,8 @@ final class Inventory {
                 && bytes.getInt() == VERSION) {
             while (bytes.hasRemaining()) {
                 String file = readText(bytes);
-                Entry entry =
-                        new Entry(readText(bytes), bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getLong());
+                KeyVersion entry = new KeyVersion(
+                        readText(bytes), bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getLong());
                 if (unknown.remove(file)) {
                     files.add(new HeldFile(file, List.of(entry)));
                 }
@@ -145,7 +145,7 @@ final class Inventory {
         }
         ByteBuffer bytes = ByteBuffer.allocate(size).putInt(0).putInt(MAGIC).putInt(VERSION);
         for (HeldFile file : files) {
-            Entry entry = file.entries().getFirst();
+            KeyVersion entry = file.entries().getFirst();
             writeText(bytes, file.name());
             writeText(bytes, entry.key());
             bytes.putLong(entry.version()).putInt(entry.size()).putInt(entry.checksum());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches.
  */
 record ObjectFile(String name, Header header, int bodyAt) {
-    record Header(List<Entry> entries, int[] chunkChecksums, long horizon) {}
+    record Header(List<KeyVersion> entries, int[] chunkChecksums, long horizon) {}
 
     static final String DRAFT = ".draft";
     private static final int MAGIC = 0x534C4F42;
@@ -31,7 +31,8 @@ record ObjectFile(String name, Header header, int bodyAt) {
     private static final int CHUNK_BYTES = 32 << 10;
 
     /** Durably creates or replaces a file. A crash or a full disk leaves none of it. */
-    static ObjectFile write(Disk disk, String name, List<Entry> entries, long horizon, byte[] body) throws IOException {
+    static ObjectFile write(Disk disk, String name, List<KeyVersion> entries, long horizon, byte[] body)
+            throws IOException {
         int[] checksums = new int[Math.ceilDiv(body.length, CHUNK_BYTES)];
         Arrays.setAll(checksums, chunk -> checksum(body, chunk));
         Header header = new Header(entries, checksums, horizon);

@@ -55,7 +55,7 @@ public final class ObjectStore {
      * once, before its process starts.
      */
     public static void create(Disk disk) throws IOException {
-        Shelf.create(disk);
+        LocalObjects.create(disk);
     }
 
     public HttpServer.Handler handler() {
@@ -64,9 +64,9 @@ public final class ObjectStore {
 
     public Condition condition() {
         Map<String, Long> figures = new TreeMap<>();
-        figures.put(Condition.STORED_BYTES, node.shelf().logBytes());
-        figures.put(Condition.FREE_BYTES, node.shelf().usableBytes());
-        figures.put("snapshot_bytes", node.shelf().otherBytes());
+        figures.put(Condition.STORED_BYTES, node.local().logBytes());
+        figures.put(Condition.FREE_BYTES, node.local().usableBytes());
+        figures.put("snapshot_bytes", node.local().otherBytes());
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));
         }

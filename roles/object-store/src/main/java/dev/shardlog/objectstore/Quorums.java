@@ -3,12 +3,12 @@ package dev.shardlog.objectstore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.shardlog.objectstore.Messages.Span;
-import dev.shardlog.objectstore.Messages.Standing;
-import dev.shardlog.objectstore.Messages.StoreAdopt;
-import dev.shardlog.objectstore.Messages.StoreHello;
-import dev.shardlog.objectstore.Messages.StoreLookup;
-import dev.shardlog.objectstore.Messages.StoreWrite;
+import dev.shardlog.objectstore.StoreMessages.Span;
+import dev.shardlog.objectstore.StoreMessages.Standing;
+import dev.shardlog.objectstore.StoreMessages.StoreAdopt;
+import dev.shardlog.objectstore.StoreMessages.StoreHello;
+import dev.shardlog.objectstore.StoreMessages.StoreLookup;
+import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -34,16 +34,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Quorums {
     /** Part of an object. */
-    record Part(Entry entry, int offset, byte[] bytes) {}
+    record Part(KeyVersion entry, int offset, byte[] bytes) {}
 
     /** Which bytes of an object to read. */
     record Range(int offset, int length) {}
 
     /** Live entries in key order. It is truncated only if it has some. */
-    record Listing(List<Entry> entries, boolean truncated) {}
+    record Listing(List<KeyVersion> entries, boolean truncated) {}
 
-    private record Put(byte[] contents, CompletableFuture<Entry> stored) {
-        boolean wrote(Entry entry) {
+    private record Put(byte[] contents, CompletableFuture<KeyVersion> stored) {
+        boolean wrote(KeyVersion entry) {
             return stored.state() == Future.State.SUCCESS && stored.resultNow().equals(entry);
         }
     }
@@ -52,7 +52,7 @@ final class Quorums {
     private static final Duration LONGEST_QUEUE = Duration.ofSeconds(5);
 
     private final Loop loop;
-    private final Peers peers;
+    private final StorePeers peers;
     private final Predicate<String> isHere;
     private final Map<String, Put> putting = new HashMap<>();
     private final long[] tokens;
@@ -60,7 +60,7 @@ final class Quorums {
     private CompletableFuture<Done> bulkTurn = Done.now();
 
     /** {@code isHere} is only a hint that a key may have an object. */
-    Quorums(Loop loop, Peers peers, Predicate<String> isHere) {
+    Quorums(Loop loop, StorePeers peers, Predicate<String> isHere) {
         this.isHere = isHere;
         this.loop = loop;
         this.peers = peers;
@@ -71,10 +71,10 @@ final class Quorums {
      * Clients send a PUT again to cut its wait. If the key already has these contents, finding that out is as good as
      * writing them, and spares three disks.
      */
-    CompletableFuture<Entry> put(String key, byte[] contents, int checksum) {
+    CompletableFuture<KeyVersion> put(String key, byte[] contents, int checksum) {
         Put earlier = putting.get(key);
         if (earlier == null && !isHere.test(key)) {
-            CompletableFuture<Entry> first = write(key, contents, checksum);
+            CompletableFuture<KeyVersion> first = write(key, contents, checksum);
             putting.put(key, new Put(contents, first));
             return first.whenComplete((entry, error) -> putting.remove(key));
         }
@@ -88,7 +88,7 @@ final class Quorums {
     }
 
     /** Equal checksums prove nothing, so it compares the bytes: those of the earlier PUT if they are at hand. */
-    private CompletableFuture<Boolean> hasContents(Entry held, byte[] contents, @Nullable Put earlier) {
+    private CompletableFuture<Boolean> hasContents(KeyVersion held, byte[] contents, @Nullable Put earlier) {
         if (earlier != null && earlier.wrote(held)) {
             return completedFuture(Arrays.equals(earlier.contents(), contents));
         }
@@ -98,12 +98,12 @@ final class Quorums {
     }
 
     /** Bulk objects go one at a time, since a burst of them would take the network and the disks from the log. */
-    private CompletableFuture<Entry> write(String key, byte[] contents, int checksum) {
-        if (!Entry.isBulk(key, contents.length)) {
+    private CompletableFuture<KeyVersion> write(String key, byte[] contents, int checksum) {
+        if (!KeyVersion.isBulk(key, contents.length)) {
             return writeNow(key, contents, checksum);
         }
         long queuedNs = loop.nowNs();
-        CompletableFuture<Entry> written = bulkTurn.thenComposeAsync(
+        CompletableFuture<KeyVersion> written = bulkTurn.thenComposeAsync(
                 turn -> loop.hasElapsed(queuedNs, LONGEST_QUEUE)
                         ? failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many large objects are waiting"))
                         : writeNow(key, contents, checksum),
@@ -112,9 +112,9 @@ final class Quorums {
         return written;
     }
 
-    private CompletableFuture<Entry> writeNow(String key, byte[] contents, int checksum) {
+    private CompletableFuture<KeyVersion> writeNow(String key, byte[] contents, int checksum) {
         return drawVersion(List.of(key)).thenCompose(version -> {
-            Entry entry = new Entry(key, version, contents.length, checksum, loop.wallMicros() / 1000);
+            KeyVersion entry = new KeyVersion(key, version, contents.length, checksum, loop.wallMicros() / 1000);
             return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
                     .thenApply(done -> entry);
         });
@@ -123,7 +123,9 @@ final class Quorums {
     CompletableFuture<Done> delete(List<String> keys) {
         return drawVersion(keys)
                 .thenCompose(version -> spread(
-                        keys.stream().map(key -> Entry.tombstone(key, version)).toList(),
+                        keys.stream()
+                                .map(key -> KeyVersion.tombstone(key, version))
+                                .toList(),
                         (token, held) -> new StoreWrite(token, held, new byte[0])));
     }
 
@@ -137,7 +139,7 @@ final class Quorums {
             if (found.isEmpty()) {
                 return completedFuture(Optional.empty());
             }
-            Entry entry = found.get();
+            KeyVersion entry = found.get();
             Range range = choose.apply(entry.size());
             return peers.fetch(entry, range.offset(), range.length()).thenCompose(fetched -> {
                 if (fetched.newer() == null) {
@@ -150,7 +152,7 @@ final class Quorums {
         });
     }
 
-    private CompletableFuture<Optional<Entry>> find(String key) {
+    private CompletableFuture<Optional<KeyVersion>> find(String key) {
         return lookUp(peers.holders(List.of(key)), new Span(key, "", 1))
                 .thenCompose(found -> settle(found.rows().stream()
                         .filter(row -> row.newest().key().equals(key))
@@ -202,25 +204,26 @@ final class Quorums {
     }
 
     /** Returns the rows' live entries, once every row's newest entry is on two disks. */
-    private CompletableFuture<List<Entry>> settle(List<Comparison.Row> rows) {
-        List<Entry> lone = rows.stream()
+    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> rows) {
+        List<KeyVersion> lone = rows.stream()
                 .filter(row -> row.copies() < peers.quorum())
                 .map(Comparison.Row::newest)
                 .toList();
         return spread(lone, StoreAdopt::new)
                 .thenApply(done -> rows.stream()
                         .map(Comparison.Row::newest)
-                        .filter(Entry::live)
+                        .filter(KeyVersion::live)
                         .toList());
     }
 
     /** Sends each node the entries that it should hold. A retry keeps their version, so nothing takes effect twice. */
-    private CompletableFuture<Done> spread(List<Entry> entries, BiFunction<Long, List<Entry>, Request<Done>> request) {
+    private CompletableFuture<Done> spread(
+            List<KeyVersion> entries, BiFunction<Long, List<KeyVersion>, Request<Done>> request) {
         if (entries.isEmpty()) {
             return Done.now();
         }
-        return vote(peers.holders(entries.stream().map(Entry::key).toList()), ATTEMPTS, (node, token) -> {
-                    List<Entry> held = entries.stream()
+        return vote(peers.holders(entries.stream().map(KeyVersion::key).toList()), ATTEMPTS, (node, token) -> {
+                    List<KeyVersion> held = entries.stream()
                             .filter(entry -> peers.holds(node, entry.key()))
                             .toList();
                     return peers.call(node, request.apply(token, held));
@@ -253,7 +256,7 @@ final class Quorums {
                 failure -> {
                     if (!stale.isDone()) {
                         result.completeExceptionally(
-                                failure.isPassing() ? failure : Failure.unknown(failure.getMessage()));
+                                failure.isTransient() ? failure : Failure.unknown(failure.getMessage()));
                     }
                 });
         return result;

@@ -8,8 +8,8 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Call;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.objectstore.Imposer.Operation;
-import dev.shardlog.objectstore.Messages.Span;
 import dev.shardlog.objectstore.Quorums.Range;
+import dev.shardlog.objectstore.StoreMessages.Span;
 import dev.shardlog.runtime.Bytes;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpRequest;
@@ -148,7 +148,7 @@ final class S3Api implements HttpServer.Handler {
                 .thenApply(found -> {
                     Quorums.Part part =
                             found.orElseThrow(() -> new Refusal(404, "NoSuchKey", "there is no key '" + key + "'"));
-                    Entry entry = part.entry();
+                    KeyVersion entry = part.entry();
                     Map<String, String> headers = new HashMap<>();
                     headers.put("ETag", tag(entry));
                     headers.put("Last-Modified", DateFormatter.format(new Date(entry.modifiedMillis())));
@@ -205,7 +205,7 @@ final class S3Api implements HttpServer.Handler {
                                 "NextContinuationToken",
                                 page.entries().getLast().key());
                     }
-                    for (Entry entry : page.entries()) {
+                    for (KeyVersion entry : page.entries()) {
                         xml.element(
                                 "Contents",
                                 item -> item.text("Key", shown.apply(entry.key()))
@@ -268,7 +268,7 @@ final class S3Api implements HttpServer.Handler {
         }
     }
 
-    private static String tag(Entry entry) {
+    private static String tag(KeyVersion entry) {
         return '"' + HexFormat.of().toHexDigits(entry.checksum()) + '"';
     }
 }

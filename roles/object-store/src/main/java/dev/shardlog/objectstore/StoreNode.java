@@ -9,40 +9,40 @@ import java.util.List;
 
 /** One node of the replicated store, without its HTTP side. */
 final class StoreNode {
-    private final Shelf shelf;
+    private final LocalObjects local;
     private final Quorums quorums;
-    private final Mender mender;
+    private final AntiEntropy antiEntropy;
 
     /** Every node is given the same {@code nodes} in the same order, for life. */
     StoreNode(Loop loop, Network network, Network bulk, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
             throws IOException {
-        Peers peers = new Peers(loop, network, bulk, nodes, self);
-        shelf = new Shelf(loop, disk, tuning);
-        Replica replica = new Replica(loop, peers, shelf);
-        quorums = new Quorums(loop, peers, key -> shelf.get(key) != null);
-        mender = new Mender(loop, peers, shelf, replica, tuning);
-        new Scrubber(loop, shelf, replica, tuning.scrubBytesPerSecond()).start();
+        StorePeers peers = new StorePeers(loop, network, bulk, nodes, self);
+        local = new LocalObjects(loop, disk, tuning);
+        StoreReplica replica = new StoreReplica(loop, peers, local);
+        quorums = new Quorums(loop, peers, key -> local.get(key) != null);
+        antiEntropy = new AntiEntropy(loop, peers, local, replica, tuning);
+        new ObjectScrubber(loop, local, replica, tuning.scrubBytesPerSecond()).start();
     }
 
     Quorums quorums() {
         return quorums;
     }
 
-    Shelf shelf() {
-        return shelf;
+    LocalObjects local() {
+        return local;
     }
 
     /** What an operator should know first; empty if all is well. */
     String trouble() {
-        return shelf.isFull() ? "free disk space" : waitingFor();
+        return local.isFull() ? "free disk space" : waitingFor();
     }
 
     /** Why this node is not whole, in words for an operator; empty if it is. */
     String waitingFor() {
-        if (!mender.waitingFor().isEmpty() || shelf.damaged().isEmpty()) {
-            return mender.waitingFor();
+        if (!antiEntropy.waitingFor().isEmpty() || local.damaged().isEmpty()) {
+            return antiEntropy.waitingFor();
         }
-        return "a sound copy of " + shelf.damaged().size() + " damaged objects, such as '"
-                + shelf.damaged().first() + "'";
+        return "a sound copy of " + local.damaged().size() + " damaged objects, such as '"
+                + local.damaged().first() + "'";
     }
 }

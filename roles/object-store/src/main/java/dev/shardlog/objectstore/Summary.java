@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Summary(int node, @Nullable String through, long digest) {
     /** Differing lists get the same digest with a chance of about 2^-64. */
-    static long digest(List<Entry> entries) {
+    static long digest(List<KeyVersion> entries) {
         long digest = 0;
-        for (Entry entry : entries) {
+        for (KeyVersion entry : entries) {
             String key = entry.key();
             long word = key.length();
             for (int at = 0; at < key.length(); at++) {

@@ -121,7 +121,7 @@ abstract class BucketContract {
         BucketConfig wrong = new BucketConfig(config().endpoints(), config().region(), "missing", config().keys());
         try (Client lost = new Client(wrong, "cluster")) {
             Failure failure = failureOf(() -> lost.await(bucket -> bucket.get("a")));
-            assertThat(failure.isPassing()).isFalse();
+            assertThat(failure.isTransient()).isFalse();
             assertThat(failure).hasMessageContaining("NoSuchBucket");
         }
     }

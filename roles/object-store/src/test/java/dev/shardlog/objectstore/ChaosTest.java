@@ -158,7 +158,7 @@ class ChaosTest {
                         answered++;
                         succeeded.accept(value);
                     },
-                    failure -> assertThat(failure.isPassing())
+                    failure -> assertThat(failure.isTransient())
                             .as(failure.getMessage())
                             .isTrue());
         }

@@ -44,7 +44,7 @@ final class Client implements AutoCloseable {
         return await(any -> bucket.get(key, offset, length));
     }
 
-    /** Repeats the call through passing failures, as every real caller does. */
+    /** Repeats the call through transient failures, as every real caller does. */
     <T> T insist(Function<Bucket, CompletableFuture<T>> call) {
         return await(any -> loop.retry(Duration.ofMillis(50), () -> true, () -> call.apply(bucket)));
     }

@@ -4,7 +4,7 @@ import static dev.shardlog.objectstore.BucketContract.failureOf;
 import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.objectstore.Messages.StoreWrite;
+import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
@@ -75,7 +75,7 @@ class ReplicationTest {
         world.runFor(Duration.ofSeconds(10));
         assertThat(store.copies("a")).isEqualTo(1);
         for (int attempt = 0; attempt < 2; attempt++) { // The first learns the wiped node's new token.
-            assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+            assertThat(failureOf(() -> get(2, "a")).isTransient()).isTrue();
         }
         assertThat(store.nodes[1].waitingFor()).contains(name(0));
         cutOff.lift();
@@ -88,16 +88,16 @@ class ReplicationTest {
         store.disk(0).setCapacity(0);
         Wires.Rule late = world.wires()
                 .hold(sent -> sent.request() instanceof StoreWrite && sent.to().equals(name(2)));
-        CompletableFuture<Entry> put = store.put(0, "a", 10);
+        CompletableFuture<KeyVersion> put = store.put(0, "a", 10);
         world.runFor(Duration.ofMillis(20));
-        assertThat(store.nodes[1].shelf().get("a")).isNotNull();
+        assertThat(store.nodes[1].local().get("a")).isNotNull();
         store.restart(1, store.emptyDisk());
         store.awaitWhole();
         assertThat(store.copies("a")).isZero();
         dropWritesTo(1);
         late.lift();
         assertThat(late.hits()).isPositive();
-        assertThat(failureOf(() -> world.await(put)).isPassing()).isTrue();
+        assertThat(failureOf(() -> world.await(put)).isTransient()).isTrue();
     }
 
     @Test
@@ -147,7 +147,7 @@ class ReplicationTest {
         store.settle();
         store.restart(0, withTombstone);
         store.awaitWhole();
-        assertThat(store.nodes[0].shelf().get("a").live()).isFalse();
+        assertThat(store.nodes[0].local().get("a").live()).isFalse();
         store.restart(1, withObject);
         store.settle();
         assertThat(get(2, "a")).isEmpty();
@@ -172,14 +172,14 @@ class ReplicationTest {
 
     @Test
     void aPutThatIsSentAgainIsWrittenOnceUnlessItWasDeleted() {
-        CompletableFuture<Entry> first = store.put(0, "a", 10);
+        CompletableFuture<KeyVersion> first = store.put(0, "a", 10);
         assertThat(world.await(store.put(0, "a", 10))).isEqualTo(first.join());
         store.settle();
         assertThat(world.await(store.put(1, "a", 10))).isEqualTo(first.join());
         Wires.Rule missed = dropWritesTo(1);
         world.await(store.delete(0, List.of("a")));
         missed.lift();
-        assertThat(store.nodes[1].shelf().get("a")).isEqualTo(first.join());
+        assertThat(store.nodes[1].local().get("a")).isEqualTo(first.join());
         world.await(store.put(1, "a", 10));
         assertThat(get(0, "a")).contains(10);
     }
@@ -190,7 +190,7 @@ class ReplicationTest {
         int checksum = Bytes.crc32c(endingInItsChecksum(1), 0, 8);
         world.await(quorums.put("settled", endingInItsChecksum(1), checksum));
         store.settle();
-        CompletableFuture<Entry> inFlight = quorums.put("racing", endingInItsChecksum(1), checksum);
+        CompletableFuture<KeyVersion> inFlight = quorums.put("racing", endingInItsChecksum(1), checksum);
         for (String key : List.of("racing", "settled")) {
             world.await(quorums.put(key, endingInItsChecksum(2), checksum));
             assertThat(world.await(quorums.get(key, size -> new Quorums.Range(0, size))))
@@ -222,7 +222,7 @@ class ReplicationTest {
         store.restart(0, store.emptyDisk());
         store.restart(1, store.emptyDisk());
         world.runFor(Duration.ofSeconds(10));
-        assertThat(failureOf(() -> get(2, "a")).isPassing()).isTrue();
+        assertThat(failureOf(() -> get(2, "a")).isTransient()).isTrue();
         assertThat(store.nodes[0].waitingFor()).contains("empty disk");
     }
 
@@ -239,7 +239,7 @@ class ReplicationTest {
         store.settle();
         for (int node = 0; node < 3; node++) {
             assertThat(store.objectFiles(node)).hasSize(1);
-            world.await(store.nodes[node].shelf().verify("a"));
+            world.await(store.nodes[node].local().verify("a"));
         }
     }
 
@@ -248,7 +248,7 @@ class ReplicationTest {
         world.await(store.put(0, "a", 10));
         store.settle();
         List.of(0, 1, 2).forEach(this::flipLastBit);
-        assertThat(failureOf(() -> get(0, "a")).isPassing()).isTrue();
+        assertThat(failureOf(() -> get(0, "a")).isTransient()).isTrue();
         assertThat(store.nodes[0].waitingFor()).contains("'a'");
     }
 
@@ -274,7 +274,7 @@ class ReplicationTest {
         for (SimDisk disk : List.of(lone.disk(0), lone.emptyDisk())) {
             lone.restart(0, disk);
             lone.world.runFor(Duration.ofSeconds(5));
-            assertThat(failureOf(() -> lone.world.await(lone.get(0, "a"))).isPassing())
+            assertThat(failureOf(() -> lone.world.await(lone.get(0, "a"))).isTransient())
                     .isTrue();
             assertThat(lone.nodes[0].waitingFor()).contains("restore");
         }
@@ -302,7 +302,7 @@ class ReplicationTest {
         Wires.Rule bulk = world.wires()
                 .hold(sent -> sent.request() instanceof StoreWrite write
                         && write.entries().getFirst().bulk());
-        List<CompletableFuture<Entry>> large =
+        List<CompletableFuture<KeyVersion>> large =
                 List.of(store.put(0, "c/snapshots/1", 300_000), store.put(0, "c/snapshots/2", 300_000));
         world.await(store.put(0, "c/log/shared/1/o-1", 300_000));
         assertThat(bulk.hits()).as("the two copies of one large object").isEqualTo(2);

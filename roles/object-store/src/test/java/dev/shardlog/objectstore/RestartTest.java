@@ -35,11 +35,11 @@ class RestartTest {
     void aListedFileIsNotOpenedAtTheStartAndItsDamageIsStillFound() {
         store.objectFiles(0).forEach(file -> disk.flipBit(file, 20));
         store.restart(0, disk);
-        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size());
+        assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size());
         store.awaitWhole();
         assertThat(world.await(store.get(0, "k100"))).contains(10);
         store.settle();
-        KEYS.forEach(key -> world.await(store.nodes[0].shelf().verify(key)));
+        KEYS.forEach(key -> world.await(store.nodes[0].local().verify(key)));
     }
 
     @Test
@@ -48,9 +48,9 @@ class RestartTest {
         disk.flipBit(damaged, 60);
         disk.delete(store.objectFiles(0).getLast());
         store.restart(0, disk);
-        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size() - 1);
+        assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size() - 1);
         store.settle();
-        assertThat(store.nodes[0].shelf().size()).isEqualTo(KEYS.size());
+        assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size());
         assertThat(sheets()).doesNotContain(damaged).hasSizeGreaterThanOrEqualTo(3);
     }
 
@@ -64,13 +64,13 @@ class RestartTest {
 
     @Test
     void aDigestDependsOnEveryPartOfEveryEntry() {
-        List<Entry> entries = List.of(
-                new Entry("Aa", 1, 1, 1, 1),
-                new Entry("BB", 1, 1, 1, 1),
-                new Entry("Aa", 2, 1, 1, 1),
-                new Entry("Aa", 1, 2, 1, 1),
-                new Entry("Aa", 1, 1, 2, 1),
-                new Entry("Aa", 1, 1, 1, 2));
+        List<KeyVersion> entries = List.of(
+                new KeyVersion("Aa", 1, 1, 1, 1),
+                new KeyVersion("BB", 1, 1, 1, 1),
+                new KeyVersion("Aa", 2, 1, 1, 1),
+                new KeyVersion("Aa", 1, 2, 1, 1),
+                new KeyVersion("Aa", 1, 1, 2, 1),
+                new KeyVersion("Aa", 1, 1, 1, 2));
         assertThat(entries.stream().map(entry -> Summary.digest(List.of(entry))))
                 .doesNotHaveDuplicates()
                 .doesNotContain(Summary.digest(List.of()));
@@ -79,7 +79,7 @@ class RestartTest {
                         .mapToObj(at -> new StringBuilder(key + "x")
                                 .replace(at, at + 1, "_")
                                 .toString())
-                        .map(changed -> Summary.digest(List.of(Entry.tombstone(changed, 1)))))
+                        .map(changed -> Summary.digest(List.of(KeyVersion.tombstone(changed, 1)))))
                 .doesNotHaveDuplicates();
     }
 }

@@ -1,6 +1,6 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.objectstore.Messages.Span;
+import dev.shardlog.objectstore.StoreMessages.Span;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Done;
@@ -86,7 +86,7 @@ final class SimStore {
 
     long copies(String key) {
         return Arrays.stream(nodes)
-                .filter(node -> node.shelf().get(key) != null)
+                .filter(node -> node.local().get(key) != null)
                 .count();
     }
 
@@ -96,7 +96,7 @@ final class SimStore {
                 .toList();
     }
 
-    CompletableFuture<Entry> put(int node, String key, int size) {
+    CompletableFuture<KeyVersion> put(int node, String key, int size) {
         byte[] contents = BucketContract.bytes(size);
         return nodes[node].quorums().put(key, contents, Bytes.crc32c(contents, 0, size));
     }

@@ -58,7 +58,7 @@ final class Fallback {
         return verdict == null ? Standing.TRUSTED : verdict.standing;
     }
 
-    /** A shard has waited for this backend, which has made no headway, for {@link #SILENT_AFTER}. */
+    /** A shard has waited for this backend, which has made no progress, for {@link #SILENT_AFTER}. */
     void stalled(String backend) {
         Verdict verdict = verdicts.computeIfAbsent(backend, unjudged -> new Verdict());
         if (verdict.standing == Standing.TRUSTED) {
@@ -108,7 +108,7 @@ final class Fallback {
                 failure -> {
                     verdict.probing = false;
                     // A probe's segment dies if its shard happens to link meanwhile, which says nothing of the backend.
-                    if (failure.isPassing()) {
+                    if (failure.isTransient()) {
                         change(verdict, Standing.SILENT);
                     }
                 });

@@ -31,7 +31,7 @@ final class OwnedShard {
     private boolean closed;
     private String watchedBackend = "";
     private long watchedTail;
-    private long headwayNs = Long.MIN_VALUE;
+    private long progressNs = Long.MIN_VALUE;
     private int stalledTicks;
 
     OwnedShard(int number, int epoch, Meter meter) {
@@ -108,19 +108,19 @@ final class OwnedShard {
 
     /**
      * Call once a tick with the backend that the shard is waiting for, or the empty string. Returns for how many ticks that
-     * one has made no headway, with this shard or with those queued before it. Counting ticks, not time, keeps this
+     * one has made no progress, with this shard or with those queued before it. Counting ticks, not time, keeps this
      * process's own pauses from being blamed on it.
      */
     int watch(String backend) {
         long tail = log == null ? 0 : log.tail();
-        long latestNs = log != null && log.isWritable() ? log.headwayNs() : Long.MIN_VALUE;
+        long latestNs = log != null && log.isWritable() ? log.progressNs() : Long.MIN_VALUE;
         stalledTicks =
-                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail && latestNs <= headwayNs
+                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail && latestNs <= progressNs
                         ? stalledTicks + 1
                         : 0;
         watchedBackend = backend;
         watchedTail = tail;
-        headwayNs = Math.max(headwayNs, latestNs);
+        progressNs = Math.max(progressNs, latestNs);
         return stalledTicks;
     }
 

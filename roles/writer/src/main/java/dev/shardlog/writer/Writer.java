@@ -61,7 +61,7 @@ public final class Writer {
     private final Function<String, Backend> backends;
     private final Fallback fallback;
     private final Meters meters;
-    private final Steering steering;
+    private final SegmentPolicy steering;
     private final Linker linker;
     private final Intake intake;
     private final TailCache cache;
@@ -88,7 +88,7 @@ public final class Writer {
         this.fallback = new Fallback(loop, backend -> probe(backend, Fallback.SILENT_AFTER));
         this.meters = new Meters(loop, metadata, backend -> fallback.suspects().contains(backend));
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
-        this.steering = new Steering(loop, metadata, backends, fallback, tuning, steer::request);
+        this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
         this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
         this.cache = new TailCache(tuning.cacheBytes());
@@ -187,7 +187,7 @@ public final class Writer {
         return Probe.run(loop, backends.apply(backend), spare, limit)
                 .exceptionallyCompose(
                         failure -> metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
-                                        && !Failure.of(failure).isPassing()
+                                        && !Failure.of(failure).isTransient()
                                 ? probe(backend, limit)
                                 : failedFuture(failure));
     }

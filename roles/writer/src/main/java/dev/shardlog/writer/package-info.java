@@ -2,7 +2,7 @@
  * The writer role.
  *
  * <p>A {@link dev.shardlog.writer.Writer} follows the metadata and keeps an {@code OwnedShard} for each shard that it
- * owns. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code Steering} decides
+ * owns. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code SegmentPolicy} decides
  * when and where a shard's log is cut, a {@code LeadIn} warms the destination first, the {@code Linker} commits those
  * cuts, and the {@code TailServer} serves readers from the {@code TailCache}.
  *

@@ -76,7 +76,7 @@ public final class SimConsumer {
                     readOn(shard);
                 },
                 failure -> {
-                    History.check(failure.isPassing(), "a consumer gets its data, not " + failure, shard, from);
+                    History.check(failure.isTransient(), "a consumer gets its data, not " + failure, shard, from);
                     lastFailure = failure.getMessage();
                     node.schedule(PAUSE, () -> readOn(shard));
                 });

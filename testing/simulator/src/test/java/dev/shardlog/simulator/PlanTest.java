@@ -62,7 +62,7 @@ class PlanTest {
         await(Phase.DONE);
         assertThat(onObjects()).hasSize(8);
         assertThat(scene.cluster.state().history())
-                .extracting(deed -> deed.by() + " " + deed.what())
+                .extracting(event -> event.by() + " " + event.what())
                 .containsExactly("coordinator paused after the first wave", "operator resumed", "coordinator finished");
         assertThat(scene.verify()).isPositive();
     }

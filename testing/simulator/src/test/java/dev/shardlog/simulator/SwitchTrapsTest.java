@@ -407,7 +407,7 @@ class SwitchTrapsTest {
                         .call(World.addressOf(old), new ConfirmTails(List.of(0)), Duration.ofSeconds(10))))
                 .isInstanceOfSatisfying(
                         Failure.class,
-                        failure -> assertThat(failure.isPassing()).isTrue());
+                        failure -> assertThat(failure.isTransient()).isTrue());
         cut.lift();
         deaf.lift();
         assertThat(scene.verify()).isEqualTo(1);

@@ -172,7 +172,7 @@ public final class FakeRegistry {
 
         /** Multiples of the golden ratio are spread evenly, however many shards a test uses. */
         @Override
-        public double station(int shard) {
+        public double rank(int shard) {
             return shard * (Math.sqrt(5) - 1) / 2 % 1;
         }
 

@@ -23,24 +23,24 @@ public final class Calls {
         }
     }
 
-    /** The answer, or empty after a passing failure. */
+    /** The answer, or empty after a transient failure. */
     public static <T> Optional<T> attempt(CompletableFuture<T> call) throws InterruptedException {
         try {
             return Optional.of(await(call));
         } catch (Failure failure) {
-            if (!failure.isPassing()) {
+            if (!failure.isTransient()) {
                 throw failure;
             }
             return Optional.empty();
         }
     }
 
-    /** Repeats a call through passing failures, for as long as a cluster may take to recover. */
+    /** Repeats a call through transient failures, for as long as a cluster may take to recover. */
     public static <T> T insist(Supplier<CompletableFuture<T>> call) throws InterruptedException {
         return insist(call, PATIENCE, PAUSE);
     }
 
-    /** Throws the last passing failure once {@code patience} is used up. */
+    /** Throws the last transient failure once {@code patience} is used up. */
     public static <T> T insist(Supplier<CompletableFuture<T>> call, Duration patience, Duration pause)
             throws InterruptedException {
         long deadlineNs = System.nanoTime() + patience.toNanos();
@@ -48,7 +48,7 @@ public final class Calls {
             try {
                 return await(call.get());
             } catch (Failure failure) {
-                if (!failure.isPassing() || System.nanoTime() - deadlineNs > 0) {
+                if (!failure.isTransient() || System.nanoTime() - deadlineNs > 0) {
                     throw failure;
                 }
                 Thread.sleep(pause);

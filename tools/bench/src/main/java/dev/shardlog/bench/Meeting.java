@@ -37,7 +37,7 @@ final class Meeting {
         }
         long startMs = System.currentTimeMillis() + NOTICE.toMillis();
         String note = post("start", startMs);
-        stage.crew().start(() -> {
+        stage.workers().start(() -> {
             Thread.sleep(NOTICE);
             Calls.insist(() -> stage.api().removeConsumer(note));
         });

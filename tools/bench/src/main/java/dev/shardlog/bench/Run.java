@@ -3,8 +3,8 @@ package dev.shardlog.bench;
 import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.Follower;
 import dev.shardlog.bench.load.Generator;
+import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.bench.load.Queries;
-import dev.shardlog.bench.load.Traffic;
 import dev.shardlog.bench.load.Workload;
 import dev.shardlog.bench.metrics.Cleanup;
 import dev.shardlog.bench.metrics.Clock;
@@ -21,8 +21,8 @@ import dev.shardlog.bench.timeline.Hit;
 import dev.shardlog.bench.timeline.Switches;
 import dev.shardlog.bench.timeline.Timeline;
 import dev.shardlog.bench.verdict.Auditor;
-import dev.shardlog.bench.verdict.History;
 import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.RunHistory;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.ShardList;
@@ -66,7 +66,7 @@ public final class Run {
     private final Site site;
     private final Options options;
     private final Stage stage;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final boolean indexed;
     private final Auditor auditor;
     private final Switches switches;
@@ -77,7 +77,7 @@ public final class Run {
     private final Meeting meeting;
     private final List<Follower> followers = new ArrayList<>();
 
-    private Run(Site site, Options options, Stage stage, Traffic traffic, boolean indexed, ShardList first) {
+    private Run(Site site, Options options, Stage stage, LoadClients traffic, boolean indexed, ShardList first) {
         this.site = site;
         this.options = options;
         this.stage = stage;
@@ -120,22 +120,22 @@ public final class Run {
         boolean indexed = status.nodes().stream().anyMatch(node -> node.role().equals(Role.INDEXER.label()));
         Set<String> backends = new HashSet<>(status.backends().keySet());
         backends.addAll(List.of(ClusterOptions.BROKERS, ClusterOptions.OBJECTS));
-        Preflight.check(
+        ScenarioCheck.check(
                 scenario, status.shards(), backends, indexed, site.nodes().isPresent());
         if (part.count() > status.shards()) {
             throw Failure.invalid(status.shards() + " shards cannot be shared among " + part.count() + " parts");
         }
         String index = part.equals(Part.WHOLE) ? indexFor(site) : "bench-" + part.run();
         Workload workload = new Workload(scenario, catalog, index, status.shards());
-        History history = new History(tails(api), new Verdict());
+        RunHistory history = new RunHistory(tails(api), new Verdict());
         Clock clock = new Clock();
         Consumer<String> timed = text -> say.accept(
                 clock.nowS() < 0
                         ? " ".repeat(10) + text
                         : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
-        try (Crew crew = new Crew()) {
-            Stage stage = new Stage(scenario, part, workload, api, history, clock, crew, timed);
-            try (Traffic traffic = new Traffic(stage, site::connect)) {
+        try (RunThreads workers = new RunThreads()) {
+            Stage stage = new Stage(scenario, part, workload, api, history, clock, workers, timed);
+            try (LoadClients traffic = new LoadClients(stage, site::connect)) {
                 Run run = new Run(site, options, stage, traffic, indexed, Calls.insist(api::chains));
                 try (AtExit _ = new AtExit(run::unregister)) {
                     return run.run();
@@ -153,14 +153,14 @@ public final class Run {
         stage.clock().sleepUntil(0);
         gauges.sampleClients();
         List<Thread> load = new ArrayList<>(generator.start());
-        stage.crew().start(switches::watch);
-        stage.crew().start(gauges::watch);
-        stage.crew().start(this::narrate);
+        stage.workers().start(switches::watch);
+        stage.workers().start(gauges::watch);
+        stage.workers().start(this::narrate);
         List<Thread> asking = indexed ? queries.start() : List.of();
         load.addAll(timeline.start(options.randomFaults()));
-        Crew.join(load);
+        RunThreads.join(load);
         stage.clock().sleepUntil(scenario.durationS());
-        Crew.join(asking);
+        RunThreads.join(asking);
         traffic.drain();
         gauges.sampleClients();
 
@@ -171,7 +171,7 @@ public final class Run {
         }
         double releasedS = readToTheEnd();
         // The index is compared meanwhile, so that a long comparison gives cleanup no extra time.
-        Thread comparing = stage.crew().start(this::compare);
+        Thread comparing = stage.workers().start(this::compare);
         double lastNeedS = scenario.consumers().stream()
                 .flatMap(consumer -> consumer.lag().stream())
                 .map(Scenario.Lag::toS)
@@ -220,7 +220,7 @@ public final class Run {
                 follower.register();
                 follower.start();
             } else {
-                stage.crew().start(() -> {
+                stage.workers().start(() -> {
                     stage.clock().sleepUntil(spec.joinsAtS());
                     follower.register();
                     follower.start();

@@ -68,7 +68,7 @@ public final class Site implements AutoCloseable {
                                 .getOrDefault("reserve_memory", scenario.rate().peak() >= HEAVY_RATE),
                         "allow_faults",
                         randomFaults || scenario.timeline().stream().anyMatch(Faults::needsHelp)));
-        Preflight.check(scenario, options);
+        ScenarioCheck.check(scenario, options);
         if (dir != null && LocalCluster.exists(dir)) {
             throw Failure.conflict(dir + " holds a cluster already; name another folder, or use it with --url");
         }

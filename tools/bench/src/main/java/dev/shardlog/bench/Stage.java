@@ -4,7 +4,7 @@ import dev.shardlog.bench.load.Workload;
 import dev.shardlog.bench.metrics.Clock;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.verdict.Hashes;
-import dev.shardlog.bench.verdict.History;
+import dev.shardlog.bench.verdict.RunHistory;
 import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.client.api.HttpApi;
 import java.util.SplittableRandom;
@@ -21,9 +21,9 @@ public record Stage(
         Part part,
         Workload workload,
         HttpApi api,
-        History history,
+        RunHistory history,
         Clock clock,
-        Crew crew,
+        RunThreads workers,
         Consumer<String> say) {
 
     public Verdict verdict() {

@@ -71,8 +71,8 @@ class RunTest {
                         "timeline=[{\"id\": \"there\", \"at_s\": 1, \"action\": \"switch\", \"to\": \"objects\"}]"));
         List<Findings> parts = new CopyOnWriteArrayList<>();
         try (Site site = Site.start(scenario, dir, null, false);
-                Crew crew = new Crew()) {
-            crew.forEach(2, 2, nth -> () -> {
+                RunThreads workers = new RunThreads()) {
+            workers.forEach(2, 2, nth -> () -> {
                 Path file = dir.resolve(nth + ".part");
                 Run.executePart(scenario, new Part("test", nth + 1, 2), new MadeUpCatalog(1), site, line -> {})
                         .write(file);

@@ -9,7 +9,7 @@ import dev.shardlog.bench.Site;
 import dev.shardlog.bench.load.MadeUpCatalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "bench", description = "Run a scenario file, check every answer, and report.")
-final class BenchCommand extends Action {
+final class BenchCommand extends CliCommand {
     @Parameters(paramLabel = "SCENARIO", description = "The scenario file.")
     private Path file = Path.of("");
 

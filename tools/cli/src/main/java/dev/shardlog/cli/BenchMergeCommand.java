@@ -2,7 +2,7 @@ package dev.shardlog.cli;
 
 import dev.shardlog.bench.Findings;
 import dev.shardlog.bench.Report;
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "bench-merge", description = "Make one report from the parts of a run with many generators.")
-final class BenchMergeCommand extends Action {
+final class BenchMergeCommand extends CliCommand {
     @Parameters(paramLabel = "FILE", arity = "1..*", description = "What each 'bench --part' wrote.")
     private List<Path> files = new ArrayList<>();
 

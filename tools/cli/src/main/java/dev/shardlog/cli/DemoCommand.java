@@ -1,7 +1,7 @@
 package dev.shardlog.cli;
 
 import dev.shardlog.bench.demo.Demo;
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.load.DocumentFile;
 import dev.shardlog.cli.load.ReadOptions;
 import dev.shardlog.cli.load.RowSink;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "demo", description = "Move a live cluster's log to object storage and back, and check every write.")
-final class DemoCommand extends Action {
+final class DemoCommand extends CliCommand {
     private static final long MOST_CATALOG_BYTES = 200 << 20;
     private static final int REJECTIONS_SHOWN = 5;
 

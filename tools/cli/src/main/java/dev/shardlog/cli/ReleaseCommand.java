@@ -1,6 +1,6 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,7 +8,7 @@ import java.util.List;
 import picocli.CommandLine.Command;
 
 @Command(name = "release", description = "Build this checkout's release archive, which needs only a JDK.")
-final class ReleaseCommand extends Action {
+final class ReleaseCommand extends CliCommand {
     @Override
     protected void run(PrintWriter out) throws IOException, InterruptedException {
         Checkout checkout = Checkout.find();

@@ -1,6 +1,6 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "test", description = "Run the linters and the tests of this checkout.")
-final class TestCommand extends Action {
+final class TestCommand extends CliCommand {
     /** Each module's tests take a JVM with a heap of 2 GB. */
     private static final int MAX_MODULES_AT_ONCE = 6;
 

@@ -11,8 +11,8 @@ import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.node.config.Secrets;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.Minio;
@@ -89,10 +89,10 @@ class EndToEndTest {
     @Test
     void everyWriteSurvivesASwitchThereAndBackAndARestart() throws Exception {
         succeeds("up --shards " + SHARDS + " --port " + PORT);
-        assertThat(Files.getPosixFilePermissions(Manifest.file(dir)))
+        assertThat(Files.getPosixFilePermissions(ClusterFile.file(dir)))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
-        Manifest manifest = cluster.manifest();
+        ClusterFile manifest = cluster.manifest();
         Map<String, Ack> acked = new ConcurrentHashMap<>();
         try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
             underLoad(client, acked, "switch --to objects", "switch --to brokers");
@@ -141,7 +141,7 @@ class EndToEndTest {
     void overTlsANamedTokenWritesUntilItIsRevokedAndNoSecretShows() throws Exception {
         succeeds("up --tls true --writers 1 --indexers 1 --object-stores 1 --shards " + SHARDS + " --port " + PORT);
         LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
-        Manifest manifest = cluster.manifest();
+        ClusterFile manifest = cluster.manifest();
         Path tokenFile = dir.resolve("shop.token");
         succeeds("token create shop --rights read,write --out " + tokenFile);
         assertThat(succeeds("token list")).contains("shop", "read,write");
@@ -177,7 +177,7 @@ class EndToEndTest {
         }
         assertThat(fails("status" + asShop)).contains("revoked");
 
-        for (Manifest.Entry node : manifest.nodes()) {
+        for (ClusterFile.Entry node : manifest.nodes()) {
             everythingPrinted.append(Files.readString(cluster.log(node.name())));
             everythingPrinted.append(cluster.process(node.name())
                     .orElseThrow()
@@ -211,7 +211,7 @@ class EndToEndTest {
                                     bucket.keys().accessKey(),
                                     bucket.keys().secretKey()));
             succeeds("up --bucket " + file + " --shards " + SHARDS + " --port " + PORT);
-            Manifest manifest = Manifest.read(dir);
+            ClusterFile manifest = ClusterFile.read(dir);
             assertThat(manifest.options().objectStores()).isZero();
             Map<String, Ack> acked = new ConcurrentHashMap<>();
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
@@ -74,7 +74,7 @@ class StockClientsTest {
                 LocalCluster.Lifetime.THIS_PROCESS);
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             cluster.up();
-            Manifest manifest = cluster.manifest();
+            ClusterFile manifest = cluster.manifest();
             List<Running> clients = List.of(
                     start(threads, rounds -> java(manifest.urls().get(0), manifest.token(), rounds)),
                     start(

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.http.HttpClient;
@@ -44,7 +44,7 @@ class StockWritesTest {
                 LocalCluster.Lifetime.THIS_PROCESS);
         try {
             cluster.up();
-            Manifest manifest = cluster.manifest();
+            ClusterFile manifest = cluster.manifest();
             JsonNode first = post(manifest, 0, "/shop/_bulk?timeout=60s", BULK).json();
             assertThat(first.get("errors").booleanValue()).as("%s", first).isFalse();
             assertResendsChangeNothing(manifest, first);
@@ -64,7 +64,7 @@ class StockWritesTest {
         }
     }
 
-    private static void assertResendsChangeNothing(Manifest manifest, JsonNode first) throws Exception {
+    private static void assertResendsChangeNothing(ClusterFile manifest, JsonNode first) throws Exception {
         for (int node = 0; node < manifest.urls().size(); node++) {
             assertThat(post(manifest, node, "/shop/_bulk?timeout=60s", BULK)
                             .json()
@@ -85,7 +85,7 @@ class StockWritesTest {
         }
     }
 
-    private static Answer post(Manifest manifest, int node, String path, String body) throws Exception {
+    private static Answer post(ClusterFile manifest, int node, String path, String body) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(manifest.urls().get(node).resolve(path))
                 .headers("Authorization", "Bearer " + manifest.token(), "Idempotency-Key", "import 7")
                 .POST(HttpRequest.BodyPublishers.ofString(body))

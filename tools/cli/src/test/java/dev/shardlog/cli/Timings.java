@@ -8,7 +8,7 @@ import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LogPage;
-import dev.shardlog.node.local.Manifest;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -46,7 +46,7 @@ final class Timings {
     private static final String INDEX = "timings";
     private static final int PAGE = 10_000;
 
-    private final Manifest manifest;
+    private final ClusterFile manifest;
     private final ShardlogClient client;
     private final HttpApi api;
     private final LongAdder refusals = new LongAdder();
@@ -67,14 +67,14 @@ final class Timings {
         }
     }
 
-    private Timings(Manifest manifest, ShardlogClient client) {
+    private Timings(ClusterFile manifest, ShardlogClient client) {
         this.manifest = manifest;
         this.client = client;
         this.api = client.http();
     }
 
     static void main(String[] args) throws IOException {
-        Manifest manifest = Manifest.read(Path.of(args[0]));
+        ClusterFile manifest = ClusterFile.read(Path.of(args[0]));
         for (String name : List.of(args).subList(1, args.length)) {
             try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
                 new Timings(manifest, client).run(name);
@@ -223,7 +223,7 @@ final class Timings {
             try {
                 return call.get();
             } catch (Failure failure) {
-                if (!failure.isPassing() || attempt == 100) {
+                if (!failure.isTransient() || attempt == 100) {
                     throw failure;
                 }
                 refusals.increment();
@@ -240,7 +240,7 @@ final class Timings {
 
     private long serversCpuNs() {
         return manifest.nodes().stream()
-                .map(Manifest.Entry::pid)
+                .map(ClusterFile.Entry::pid)
                 .filter(Objects::nonNull)
                 .mapToLong(pid -> cpuNs(ProcessHandle.of(pid).orElseThrow()))
                 .sum();

@@ -15,7 +15,7 @@ public final class StoppedMembers {
         Image best = Image.EMPTY;
         int term = 0;
         for (Disk disk : disks) {
-            Image image = Store.read(disk).image();
+            Image image = MemberStore.read(disk).image();
             best = image.tip().compareTo(best.tip()) > 0 ? image : best;
             term = Math.max(term, image.term());
         }
@@ -28,7 +28,7 @@ public final class StoppedMembers {
         Image.Snapshot changed =
                 new Image.Snapshot(best.tip().index(), best.tip().term(), change.apply(state));
         for (Disk disk : disks) {
-            Store.write(disk, new Image(term, changed, List.of()));
+            MemberStore.write(disk, new Image(term, changed, List.of()));
         }
         return changed.state();
     }

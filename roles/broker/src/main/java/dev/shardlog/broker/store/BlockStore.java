@@ -21,17 +21,17 @@ public final class BlockStore {
 
     private static final Duration TEND_EVERY = Duration.ofMillis(250);
 
-    private final StoreTuning tuning;
-    private final Catalog catalog;
+    private final StorageTuning tuning;
+    private final ExtentIndex catalog;
     private final Space space;
     private final Journal journal;
     private final Reads reads;
 
     private record Folder(List<Startup.Found> files, long freeBytes) {}
 
-    private BlockStore(Loop loop, Disk disk, StoreTuning tuning, Predicate<SegmentId> dead, Folder folder) {
+    private BlockStore(Loop loop, Disk disk, StorageTuning tuning, Predicate<SegmentId> dead, Folder folder) {
         this.tuning = tuning;
-        this.catalog = new Catalog(loop);
+        this.catalog = new ExtentIndex(loop);
         this.space = new Space(loop, disk, catalog, tuning);
         this.journal = new Journal(loop, disk, catalog, space, tuning);
         this.reads = new Reads(loop, disk, catalog, tuning);
@@ -45,7 +45,7 @@ public final class BlockStore {
             }
         }
         Regrouper regrouper = new Regrouper(loop, disk, catalog, space, tuning);
-        new Scrubber(loop, disk, catalog, tuning).start();
+        new FileScrubber(loop, disk, catalog, tuning).start();
         loop.every(TEND_EVERY, () -> {
             catalog.dropSegments(dead);
             journal.tend();
@@ -56,7 +56,7 @@ public final class BlockStore {
 
     /** Opens whatever the folder holds. Only {@code dead} ever causes a block to be deleted. */
     public static CompletableFuture<BlockStore> open(
-            Loop loop, Disk disk, StoreTuning tuning, Predicate<SegmentId> dead) {
+            Loop loop, Disk disk, StorageTuning tuning, Predicate<SegmentId> dead) {
         return Startup.load(loop, disk, tuning.ioBytes())
                 .thenCompose(files -> loop.worker("startup-space").run(() -> new Folder(files, disk.freeBytes())))
                 .thenApply(folder -> new BlockStore(loop, disk, tuning, dead, folder));

@@ -16,7 +16,7 @@ final class DataFile {
     final List<Extent> extents = new ArrayList<>();
 
     long sizeBytes;
-    int framesEnd = Frames.FIRST_AT;
+    int framesEnd = FileFrames.FIRST_AT;
 
     /** Whether the journal still writes or closes it. */
     boolean open;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a closed data file holds, and the layout that says so.
  *
  * <pre>
- * file     | header page | {@link Frames} ... | a run list for each extent ... | summary |
+ * file     | header page | {@link FileFrames} ... | a run list for each extent ... | summary |
  * header   | crc 4 | magic 4 | version 4 | file id 8 | end of frames 4 | summary's position 4 | extents 4 | grouped 1 |
  * run list | crc 4 | the runs of an {@link Extent} ... |
  * summary  | crc 4 | for each extent: shard 4, epoch 4, number 4, from 8, to 8, bytes 4, runs 4, list's position 4 |

@@ -31,9 +31,9 @@ final class Journal {
 
     private final Loop loop;
     private final Disk disk;
-    private final Catalog catalog;
+    private final ExtentIndex catalog;
     private final Space space;
-    private final StoreTuning tuning;
+    private final StorageTuning tuning;
     private final Worker committer;
     private final PageWriter commitOut;
     private final Worker closer;
@@ -46,7 +46,7 @@ final class Journal {
     private boolean busy;
     private long commits;
 
-    Journal(Loop loop, Disk disk, Catalog catalog, Space space, StoreTuning tuning) {
+    Journal(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning) {
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;
@@ -128,12 +128,12 @@ final class Journal {
         List<byte[]> parts = batch.stream().map(Entry::joined).toList();
         return committer
                 .run(() -> {
-                    int next = Frames.write(commitOut, to.handle(), id, position, parts);
+                    int next = FileFrames.write(commitOut, to.handle(), id, position, parts);
                     to.handle().sync();
                     return next;
                 })
                 .thenApply(next -> {
-                    int at = position + Frames.HEADER_BYTES;
+                    int at = position + FileFrames.HEADER_BYTES;
                     for (Entry entry : batch) {
                         for (Block block : entry.blocks()) {
                             to.extents().add(block, at);
@@ -162,7 +162,7 @@ final class Journal {
         successor = null;
         return opening.thenApply(opened -> {
             long id = opened.id();
-            DataFile file = catalog.add(new FileIndex(id, Frames.FIRST_AT, false, List.of()), opened.sizeBytes());
+            DataFile file = catalog.add(new FileIndex(id, FileFrames.FIRST_AT, false, List.of()), opened.sizeBytes());
             file.open = true;
             current = new Current(file, opened.handle(), new ExtentBuilder(id, catalog::add));
             return current;

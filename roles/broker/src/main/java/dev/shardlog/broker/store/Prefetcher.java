@@ -31,7 +31,7 @@ final class Prefetcher {
     private final PageReader in;
     private final Map<Long, Demand> demands = new HashMap<>();
 
-    Prefetcher(Loop loop, Disk disk, StoreTuning tuning) {
+    Prefetcher(Loop loop, Disk disk, StorageTuning tuning) {
         this.loop = loop;
         this.disk = disk;
         this.worker = loop.worker("prefetch");

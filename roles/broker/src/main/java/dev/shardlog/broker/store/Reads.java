@@ -41,14 +41,14 @@ final class Reads {
     private record Answer(byte[] joined, List<Gather.Damage> damage) {}
 
     private final Loop loop;
-    private final Catalog catalog;
+    private final ExtentIndex catalog;
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Deque<Read> waiting = new ArrayDeque<>();
     private final Deque<Read> waitingSmall = new ArrayDeque<>();
     private final Trigger dispatch;
     private final Prefetcher prefetcher;
 
-    Reads(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
+    Reads(Loop loop, Disk disk, ExtentIndex catalog, StorageTuning tuning) {
         this.loop = loop;
         this.catalog = catalog;
         this.prefetcher = new Prefetcher(loop, disk, tuning);

@@ -42,16 +42,16 @@ final class Regrouper {
 
     private final Loop loop;
     private final Disk disk;
-    private final Catalog catalog;
+    private final ExtentIndex catalog;
     private final Space space;
-    private final StoreTuning tuning;
+    private final StorageTuning tuning;
     private final Worker worker;
     private final Gather gather;
     private final PageReader in;
     private final PageWriter out;
     private boolean busy;
 
-    Regrouper(Loop loop, Disk disk, Catalog catalog, Space space, StoreTuning tuning) {
+    Regrouper(Loop loop, Disk disk, ExtentIndex catalog, Space space, StorageTuning tuning) {
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;
@@ -188,7 +188,7 @@ final class Regrouper {
         private final Deque<Gather.Want> left = new ArrayDeque<>();
         private final List<Extent> extents = new ArrayList<>();
         private final ExtentBuilder builder;
-        private int framesEnd = Frames.FIRST_AT;
+        private int framesEnd = FileFrames.FIRST_AT;
 
         Copy(long id, List<Extent> sources) {
             this.id = id;
@@ -214,13 +214,13 @@ final class Regrouper {
                 damage.addAll(results.get(job).damage());
                 keepRest(jobs.get(job).wants().getFirst(), results.get(job));
             }
-            int position = framesEnd + Frames.HEADER_BYTES;
+            int position = framesEnd + FileFrames.HEADER_BYTES;
             for (Block block : blocks) {
                 builder.add(block, position);
                 position += block.size();
             }
             try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
-                framesEnd = Frames.write(out, file, id, framesEnd, List.of(Block.join(blocks)));
+                framesEnd = FileFrames.write(out, file, id, framesEnd, List.of(Block.join(blocks)));
             }
             return !left.isEmpty();
         }

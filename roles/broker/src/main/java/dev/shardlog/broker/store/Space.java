@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Space {
     private final Loop loop;
     private final Disk disk;
-    private final Catalog catalog;
-    private final StoreTuning tuning;
+    private final ExtentIndex catalog;
+    private final StorageTuning tuning;
     private final Worker worker;
     private long wantedNs;
     private long refilledNs;
@@ -27,7 +27,7 @@ final class Space {
     private boolean full;
     private boolean busy;
 
-    Space(Loop loop, Disk disk, Catalog catalog, StoreTuning tuning) {
+    Space(Loop loop, Disk disk, ExtentIndex catalog, StorageTuning tuning) {
         this.loop = loop;
         this.disk = disk;
         this.catalog = catalog;

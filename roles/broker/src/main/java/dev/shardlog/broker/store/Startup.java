@@ -78,10 +78,10 @@ final class Startup {
         List<Extent> extents = new ArrayList<>();
         ExtentBuilder builder = new ExtentBuilder(id, extents::add);
         int size = Math.toIntExact(file.size());
-        int framesEnd = Frames.FIRST_AT;
+        int framesEnd = FileFrames.FIRST_AT;
         State state = State.SOUND;
         for (int position = framesEnd; position < size; ) {
-            Frames.Scanned frame = Frames.scan(in, file, id, position, size, builder::add);
+            FileFrames.Scanned frame = FileFrames.scan(in, file, id, position, size, builder::add);
             if (frame.found()) {
                 boolean followsBad = state != State.SOUND || position != framesEnd;
                 state = followsBad ? State.DAMAGED : frame.whole() ? State.SOUND : State.TORN;

@@ -30,7 +30,7 @@ class LongHistoryTest {
     private int fatesAsked;
 
     private BlockStore open() {
-        return world.await(BlockStore.open(node, disk, StoreTuning.SMALL, segment -> {
+        return world.await(BlockStore.open(node, disk, StorageTuning.SMALL, segment -> {
             fatesAsked++;
             return dead.contains(segment);
         }));
@@ -59,7 +59,7 @@ class LongHistoryTest {
         assertThat(disk.list()).hasSizeLessThanOrEqualTo(9);
         node.kill();
         node = world.start("broker", disk);
-        List<Startup.Found> found = world.await(Startup.load(node, disk, StoreTuning.SMALL.ioBytes()));
+        List<Startup.Found> found = world.await(Startup.load(node, disk, StorageTuning.SMALL.ioBytes()));
         assertThat(found).flatMap(file -> file.index().extents()).hasSizeLessThanOrEqualTo(9 * SHARDS);
         store = open();
         for (Block block : written) {

@@ -51,7 +51,7 @@ class RealDiskTest {
     }
 
     private static BlockStore open(EventLoop loop, Disk disk) throws Exception {
-        return loop.call(() -> BlockStore.open(loop, disk, StoreTuning.SMALL, segment -> false))
+        return loop.call(() -> BlockStore.open(loop, disk, StorageTuning.SMALL, segment -> false))
                 .get();
     }
 

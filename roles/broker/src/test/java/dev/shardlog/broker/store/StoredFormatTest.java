@@ -44,7 +44,7 @@ class StoredFormatTest {
                 node.kill();
             }
             node = world.start("broker", disk);
-            store = world.await(BlockStore.open(node, disk, StoreTuning.SMALL, segment -> false));
+            store = world.await(BlockStore.open(node, disk, StorageTuning.SMALL, segment -> false));
         }
 
         void write(List<Block> blocks) {
@@ -168,7 +168,7 @@ class StoredFormatTest {
         bench.world.runFor(Duration.ofMillis(100));
         // The other file is the journal's next, which is still empty.
         for (String name : bench.disk.list()) {
-            bench.overwrite(name, Frames.FIRST_AT, new byte[50_000]);
+            bench.overwrite(name, FileFrames.FIRST_AT, new byte[50_000]);
         }
 
         bench.restart();

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ClusterCalls {
     /**
-     * Checks a numbered request against {@link WriteRules}, and logs it at most once. It fails in a passing way once
+     * Checks a numbered request against {@link WriteRules}, and logs it at most once. It fails transiently once
      * {@code patience} is spent. Any thread may call, and does the encoding.
      */
     CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);

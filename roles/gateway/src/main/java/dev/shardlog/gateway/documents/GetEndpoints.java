@@ -159,7 +159,7 @@ public final class GetEndpoints {
     }
 
     private static Answer refusal(Wanted wanted, Failure failure) {
-        if (failure.isPassing()) {
+        if (failure.isTransient()) {
             throw failure;
         }
         return new Answer(

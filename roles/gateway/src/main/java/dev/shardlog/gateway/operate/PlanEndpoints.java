@@ -3,7 +3,7 @@ package dev.shardlog.gateway.operate;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.shardlog.client.api.DeedList;
+import dev.shardlog.client.api.HistoryList;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.PlanList.PlanView;
 import dev.shardlog.client.api.SwitchOrder;
@@ -48,8 +48,9 @@ public final class PlanEndpoints {
 
     public CompletableFuture<Reply> history(ApiCall call) {
         return surveyor.synced()
-                .thenApply(state -> Replies.ok(new DeedList(state.history().stream()
-                        .map(deed -> new DeedList.DeedView(deed.atMicros(), deed.by(), deed.order(), deed.what()))
+                .thenApply(state -> Replies.ok(new HistoryList(state.history().stream()
+                        .map(event ->
+                                new HistoryList.EventView(event.atMicros(), event.by(), event.order(), event.what()))
                         .toList())));
     }
 

@@ -93,7 +93,7 @@ final class Trials {
                 passed -> attempt.end(PASSED, passed.appendMicros(), ""),
                 failure -> {
                     // A trial's segment dies if its shard happens to link meanwhile, which says nothing of the backend.
-                    if (!failure.isPassing() && left > 1) {
+                    if (!failure.isTransient() && left > 1) {
                         start(attempt, left - 1);
                     } else {
                         loop.when(

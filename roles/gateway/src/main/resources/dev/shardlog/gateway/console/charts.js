@@ -33,11 +33,11 @@ function plot(chart, highest, history, series) {
   ].map(([at, anchor]) => svg("text", { x: x(at), y: height - 3, "text-anchor": anchor }, clock(at)));
   const marks = [];
   let freeUpTo = Number.POSITIVE_INFINITY;
-  for (const deed of history.filter(({ order, at }) => order > 0 && at / 1000 >= samples[0].at).reverse()) {
-    const at = x(deed.at / 1000);
-    marks.push(svg("line", { class: "mark", x1: at, x2: at, y1: 2, y2: y(0) }, svg("title", {}, deed.what)));
+  for (const event of history.filter(({ order, at }) => order > 0 && at / 1000 >= samples[0].at).reverse()) {
+    const at = x(event.at / 1000);
+    marks.push(svg("line", { class: "mark", x1: at, x2: at, y1: 2, y2: y(0) }, svg("title", {}, event.what)));
     if (at < freeUpTo) {
-      const label = deed.what.replace(/^ordered .*? (to [^\s,]+).*|^(rolled back|\w+).*/, "$1$2");
+      const label = event.what.replace(/^ordered .*? (to [^\s,]+).*|^(rolled back|\w+).*/, "$1$2");
       const flipped = at > width - LABEL_WIDTH / 2;
       marks.push(svg("text", { x: at + (flipped ? -5 : 5), y: 11, "text-anchor": flipped ? "end" : "start" }, label));
       freeUpTo = at - (flipped ? LABEL_WIDTH : LABEL_WIDTH / 2);

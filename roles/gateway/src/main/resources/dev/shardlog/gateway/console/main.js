@@ -51,12 +51,12 @@ async function refresh() {
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = false;
   // The history and the chain need the metadata store. Without it they keep their last picture, and the status says why.
-  const [status, deeds] = await Promise.allSettled([call("GET", "/_cluster/status"), call("GET", "/_log/history")]);
+  const [status, events] = await Promise.allSettled([call("GET", "/_cluster/status"), call("GET", "/_log/history")]);
   if (mine !== round) {
     return;
   }
   timer = setTimeout(refresh, PERIOD_MS);
-  history = deeds.value?.history ?? history;
+  history = events.value?.history ?? history;
   byId("board").classList.toggle("stale", !status.value?.confirmed);
   if (status.value) {
     draw(status.value);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's reader of a stretch of a {@link CheckedFile}. Numbers and short strings, of which a search reads
- * millions, bring their page into the cache. Documents and scans go through a {@link Window}, and so evict nothing.
+ * millions, bring their page into the cache. Documents and scans go through a {@link ReadWindow}, and so evict nothing.
  */
 final class CheckedInput extends IndexInput implements RandomAccessInput {
     /** Lucene's own checksum scans read this much at a time. */
@@ -32,7 +32,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     private final long length;
     private final boolean caches;
     private boolean ownsFile;
-    private @Nullable Window window;
+    private @Nullable ReadWindow window;
 
     /** Checked bytes, readable below {@code limit}. The first is at position {@code base}, and the next at {@code at}. */
     private byte[] bytes = NOTHING;
@@ -132,7 +132,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         if (page != null) {
             hold(page, (long) index << PAGE_SHIFT, page.length);
         } else {
-            window = window != null ? window : new Window();
+            window = window != null ? window : new ReadWindow();
             window.cover(file, inFile, wanted);
             hold(window.bytes(), window.start(), window.count());
         }

@@ -305,7 +305,7 @@ final class Aggregator {
                 Column column, @Nullable Key missing, DocIdSet docs, boolean shared, SegmentReader reader)
                 throws IOException {
             long count = docs.iterator().cost();
-            searcher.crew().run(searcher.getLeafContexts(), shared ? count : 0, docs::iterator, (segment, each) -> {
+            searcher.workers().run(searcher.getLeafContexts(), shared ? count : 0, docs::iterator, (segment, each) -> {
                 int first = each.docID() < segment.docBase ? each.advance(segment.docBase) : each.docID();
                 if (first - segment.docBase < segment.reader().maxDoc()) {
                     Columns values = new Columns(segment.reader(), scope.index(), column, missing, count, termKeys);

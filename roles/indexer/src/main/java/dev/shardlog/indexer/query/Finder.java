@@ -1,6 +1,6 @@
 package dev.shardlog.indexer.query;
 
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.query.Search;
 import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
@@ -12,30 +12,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the rounds of searches, and keeps what is worth remembering about segments. Any thread may call. */
 public final class Finder {
-    private final Crew crew;
+    private final SegmentWorkers workers;
     private final LiveCounts counts = new LiveCounts();
     private final TermKeys termKeys = new TermKeys();
 
-    public Finder(Crew crew) {
-        this.crew = crew;
+    public Finder(SegmentWorkers workers) {
+        this.workers = workers;
     }
 
     public Statistics survey(IndexReader partitions, Search search) throws IOException {
-        return Survey.of(partitions, counts, search);
+        return TermCounter.of(partitions, counts, search);
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
-    public Messages.Parts search(IndexReader partitions, Search search, @Nullable Statistics statistics)
+    public IndexerMessages.Parts search(IndexReader partitions, Search search, @Nullable Statistics statistics)
             throws IOException {
-        Scoring scoring = new Scoring(partitions, statistics == null ? survey(partitions, search) : statistics, crew);
+        Scoring scoring =
+                new Scoring(partitions, statistics == null ? survey(partitions, search) : statistics, workers);
         HitFinder hits = new HitFinder(scoring, search);
         Aggregator aggregator = new Aggregator(scoring, search, termKeys);
-        List<Messages.Part> parts = new ArrayList<>();
+        List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring);
             Query query = translator.translate(scope.query(), search.scored());
             HitFinder.Found found = hits.find(scope, translator, query);
-            parts.add(new Messages.Part(
+            parts.add(new IndexerMessages.Part(
                     parts.size(),
                     found.total(),
                     found.exact(),
@@ -43,6 +44,6 @@ public final class Finder {
                     found.best(),
                     aggregator.run(scope, translator, query)));
         }
-        return new Messages.Parts(parts);
+        return new IndexerMessages.Parts(parts);
     }
 }

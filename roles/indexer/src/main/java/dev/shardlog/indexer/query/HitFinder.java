@@ -3,7 +3,7 @@ package dev.shardlog.indexer.query;
 import dev.shardlog.indexer.store.Schema;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.search.Document;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.query.Key;
 import dev.shardlog.search.query.Search;
 import dev.shardlog.search.query.SourceFilter;
@@ -35,7 +35,7 @@ final class HitFinder {
     /** What a hit weighs besides its source. */
     private static final int HIT_BYTES = 128;
 
-    record Found(long total, boolean exact, float bestScore, List<Messages.Hit> best) {}
+    record Found(long total, boolean exact, float bestScore, List<IndexerMessages.Hit> best) {}
 
     private final IndexSearcher searcher;
     private final Search search;
@@ -78,11 +78,11 @@ final class HitFinder {
     }
 
     /** Reads the hits in the index's order, which is also Lucene's order for ties. The client sorts them. */
-    private List<Messages.Hit> fetch(ScoreDoc[] top) throws IOException {
+    private List<IndexerMessages.Hit> fetch(ScoreDoc[] top) throws IOException {
         Arrays.sort(top, Comparator.comparingInt(hit -> hit.doc));
         Documents documents = new Documents(searcher.getLeafContexts());
         SourceFilter filter = search.source();
-        List<Messages.Hit> hits = new ArrayList<>();
+        List<IndexerMessages.Hit> hits = new ArrayList<>();
         for (ScoreDoc hit : top) {
             if (search.scored() && !Float.isFinite(hit.score)) {
                 throw Failure.invalid("the boosts are so large that a score overflows");
@@ -99,7 +99,7 @@ final class HitFinder {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE, "the hits hold over " + MAX_ANSWER_BYTES + " bytes; ask for fewer");
             }
-            hits.add(new Messages.Hit(
+            hits.add(new IndexerMessages.Hit(
                     hit.score, keys, new Document(whole.id(), whole.version(), whole.seqNo(), source)));
         }
         return hits;

@@ -34,18 +34,18 @@ final class Scoring extends IndexSearcher implements Vocabulary {
     private static final int COST_OF_A_CHECK = 5;
 
     private final Statistics statistics;
-    private final Crew crew;
+    private final SegmentWorkers workers;
 
-    Scoring(IndexReader partitions, Statistics statistics, Crew crew) {
+    Scoring(IndexReader partitions, Statistics statistics, SegmentWorkers workers) {
         super(partitions);
         this.statistics = statistics;
-        this.crew = crew;
+        this.workers = workers;
         // Segments live for seconds, so a cache of filters would be filled and never used.
         setQueryCache(null);
     }
 
-    Crew crew() {
-        return crew;
+    SegmentWorkers workers() {
+        return workers;
     }
 
     /** Unlike Lucene's own, it chooses the number of threads by the query, and they divide the segments as they go. */
@@ -55,7 +55,7 @@ final class Scoring extends IndexSearcher implements Vocabulary {
         ScoreMode mode = first.getFirst().scoreMode();
         Weight plain = createWeight(rewrite(mode.needsScores() ? query : new ConstantScoreQuery(query)), mode, 1);
         Weight weight = mode == ScoreMode.TOP_DOCS ? new Skipping(plain) : plain;
-        return manager.reduce(crew.run(
+        return manager.reduce(workers.run(
                 leafContexts,
                 likelyMatches(weight) * (checksEachMatch(query) ? COST_OF_A_CHECK : 1),
                 () -> {
@@ -87,7 +87,7 @@ final class Scoring extends IndexSearcher implements Vocabulary {
     /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
     private long likelyMatches(Weight weight) throws IOException {
         int all = getIndexReader().maxDoc();
-        if (all < 2 * crew.documentsPerThread()) {
+        if (all < 2 * workers.documentsPerThread()) {
             return 0;
         }
         LeafReaderContext largest = Collections.max(

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.Term;
 
-/** What a {@link Translator} asks about the terms of an index. A {@link Survey} notes it, and {@link Scoring} answers. */
+/** What a {@link Translator} asks about the terms of an index. A {@link TermCounter} notes it, and {@link Scoring} answers. */
 interface Vocabulary {
     /** The terms nearest to a word, nearest first. */
     List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException;

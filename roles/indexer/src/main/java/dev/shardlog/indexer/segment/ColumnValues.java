@@ -4,14 +4,14 @@ import java.io.IOException;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.ArrayUtil;
 
-/** One pass over a {@link Column}, as doc values. */
+/** One pass over a {@link DraftColumn}, as doc values. */
 final class ColumnValues extends SortedNumericDocValues {
     /** Turns one document's values, in place, into those to be stored, and returns how many there are. */
     interface Shape {
         int apply(long[] values, int count);
     }
 
-    private final Column column;
+    private final DraftColumn column;
     private final Shape shape;
     private long[] values = new long[1];
     private int run = -1;
@@ -19,7 +19,7 @@ final class ColumnValues extends SortedNumericDocValues {
     private int count;
     private int next;
 
-    ColumnValues(Column column, Shape shape) {
+    ColumnValues(DraftColumn column, Shape shape) {
         this.column = column;
         this.shape = shape;
     }

@@ -8,7 +8,7 @@ import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.VectorEncoding;
 import org.apache.lucene.index.VectorSimilarityFunction;
 
-/** One field of a {@link Draft}. Its documents come in rising order. */
+/** One field of a {@link SegmentDraft}. Its documents come in rising order. */
 public sealed interface DraftField permits TextDraft, KeywordDraft, NumberDraft, BinaryDraft {
     /** How Lucene holds a field. It refuses a segment that differs in this from the others. */
     record Layout(IndexOptions postings, DocValuesType column, boolean points) {

@@ -26,7 +26,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 
-/** Shows Lucene a {@link Draft}, which it can copy but not search. */
+/** Shows Lucene a {@link SegmentDraft}, which it can copy but not search. */
 final class DraftReader extends LeafReader {
     private final Map<String, DraftField> fields;
     private final FieldInfos infos;

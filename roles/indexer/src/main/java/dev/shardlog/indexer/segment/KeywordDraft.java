@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeywordDraft implements DraftField {
     private final Layout layout;
     private final TermTable terms;
-    private final Column numbers;
+    private final DraftColumn numbers;
     private int @Nullable [] order;
 
     KeywordDraft(boolean indexed, boolean docValues, Counter memory) {
@@ -23,12 +23,12 @@ public final class KeywordDraft implements DraftField {
                 docValues ? DocValuesType.SORTED_SET : DocValuesType.NONE,
                 false);
         this.terms = new TermTable(memory);
-        this.numbers = new Column(memory);
+        this.numbers = new DraftColumn(memory);
     }
 
     public void add(int doc, String term) {
         BytesRef bytes = new BytesRef(term);
-        numbers.add(doc, Column.pair(terms.numberOf(bytes.bytes, bytes.offset, bytes.length), 0));
+        numbers.add(doc, DraftColumn.pair(terms.numberOf(bytes.bytes, bytes.offset, bytes.length), 0));
     }
 
     @Override
@@ -67,7 +67,7 @@ public final class KeywordDraft implements DraftField {
 
         private int toDistinctRanks(long[] values, int count) {
             for (int i = 0; i < count; i++) {
-                values[i] = rankOf[Column.high(values[i])];
+                values[i] = rankOf[DraftColumn.high(values[i])];
             }
             Arrays.sort(values, 0, count);
             int distinct = 1;

@@ -12,12 +12,12 @@ import org.apache.lucene.util.Counter;
 /** Longs: as points, as a column, or as both. */
 public final class NumberDraft implements DraftField {
     private final Layout layout;
-    private final Column numbers;
+    private final DraftColumn numbers;
 
     NumberDraft(boolean indexed, boolean docValues, Counter memory) {
         this.layout =
                 new Layout(IndexOptions.NONE, docValues ? DocValuesType.SORTED_NUMERIC : DocValuesType.NONE, indexed);
-        this.numbers = new Column(memory);
+        this.numbers = new DraftColumn(memory);
     }
 
     public void add(int doc, long value) {

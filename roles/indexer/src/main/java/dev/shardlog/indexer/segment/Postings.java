@@ -23,13 +23,13 @@ final class Postings extends Terms {
     private final int[] ends;
 
     /** @param words {@code | term's number: 32 | position: 32 |} */
-    Postings(TermTable terms, int[] order, Column words, boolean positions) {
+    Postings(TermTable terms, int[] order, DraftColumn words, boolean positions) {
         this.terms = terms;
         this.order = order;
         this.positions = positions;
         int[] next = new int[terms.size()];
         for (int word = 0; word < words.size(); word++) {
-            next[Column.high(words.value(word))]++;
+            next[DraftColumn.high(words.value(word))]++;
         }
         int start = 0;
         for (int number : order) {
@@ -42,7 +42,7 @@ final class Postings extends Terms {
             int doc = words.doc(run);
             for (int word = words.start(run), end = words.end(run); word < end; word++) {
                 long value = words.value(word);
-                places.set(next[Column.high(value)]++, Column.pair(doc, (int) value));
+                places.set(next[DraftColumn.high(value)]++, DraftColumn.pair(doc, (int) value));
             }
         }
         this.ends = next;
@@ -118,8 +118,8 @@ final class Postings extends Terms {
         @Override
         public int nextDoc() {
             next = docEnd;
-            doc = next == end ? NO_MORE_DOCS : Column.high(places.get(docEnd++));
-            while (docEnd < end && Column.high(places.get(docEnd)) == doc) {
+            doc = next == end ? NO_MORE_DOCS : DraftColumn.high(places.get(docEnd++));
+            while (docEnd < end && DraftColumn.high(places.get(docEnd)) == doc) {
                 docEnd++;
             }
             freq = docEnd - next;

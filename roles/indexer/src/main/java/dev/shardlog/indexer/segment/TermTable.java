@@ -47,7 +47,7 @@ final class TermTable {
             }
             int number = (int) entry - 1;
             if (slots[slot] == print
-                    && Column.high(entry) == length
+                    && DraftColumn.high(entry) == length
                     && (length <= Long.BYTES
                             || Arrays.equals(
                                     text, starts[number], starts[number + 1], bytes, offset, offset + length))) {
@@ -73,7 +73,7 @@ final class TermTable {
     /** The seed differs from run to run, so no fixed set of words collides. */
     private int firstSlot(long print) {
         long mixed = (print + StringHelper.GOOD_FAST_HASH_SEED) * GOLDEN_RATIO;
-        return Column.high((mixed ^ (mixed >>> Integer.SIZE)) * GOLDEN_RATIO) & (slots.length - 2);
+        return DraftColumn.high((mixed ^ (mixed >>> Integer.SIZE)) * GOLDEN_RATIO) & (slots.length - 2);
     }
 
     private int nextSlot(int slot) {
@@ -88,7 +88,7 @@ final class TermTable {
         starts = ArrayUtil.grow(starts, size + 1);
         starts[size] = start + length;
         slots[slot] = print;
-        slots[slot + 1] = Column.pair(length, size);
+        slots[slot + 1] = DraftColumn.pair(length, size);
         memory.addAndGet(TERM_OVERHEAD_BYTES + length);
         if (size * 4 > slots.length) {
             doubleSlots();

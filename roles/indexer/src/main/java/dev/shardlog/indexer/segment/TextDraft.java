@@ -15,16 +15,16 @@ public final class TextDraft implements DraftField {
     private static final int GAP_BETWEEN_VALUES = 100;
 
     private final TermTable terms;
-    private final Column words;
-    private final Column lengths;
+    private final DraftColumn words;
+    private final DraftColumn lengths;
     private int doc = -1;
     private int position;
     private int wordsBefore;
 
     TextDraft(Counter memory) {
         this.terms = new TermTable(memory);
-        this.words = new Column(memory);
-        this.lengths = new Column(memory);
+        this.words = new DraftColumn(memory);
+        this.lengths = new DraftColumn(memory);
     }
 
     public void begin(int of) {
@@ -36,7 +36,7 @@ public final class TextDraft implements DraftField {
     /** @param step 1, and one more for each stop word since the word before */
     public void word(byte[] bytes, int offset, int length, int step) {
         position += step;
-        words.add(doc, Column.pair(terms.numberOf(bytes, offset, length), position));
+        words.add(doc, DraftColumn.pair(terms.numberOf(bytes, offset, length), position));
     }
 
     /** @param skipped the stop words after the last word */

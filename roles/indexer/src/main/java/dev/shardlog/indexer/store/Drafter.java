@@ -1,6 +1,6 @@
 package dev.shardlog.indexer.store;
 
-import dev.shardlog.indexer.segment.Draft;
+import dev.shardlog.indexer.segment.SegmentDraft;
 import dev.shardlog.indexer.segment.TextDraft;
 import dev.shardlog.runtime.Invariants;
 import dev.shardlog.search.Document;
@@ -10,9 +10,9 @@ import dev.shardlog.search.mapping.Mapping;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Puts documents into one {@link Draft}, as {@link Schema} lays them out. */
+/** Puts documents into one {@link SegmentDraft}, as {@link Schema} lays them out. */
 final class Drafter implements DocumentWalker.Sink {
-    private final Draft draft = new Draft();
+    private final SegmentDraft draft = new SegmentDraft();
     private final AsciiWords ascii = new AsciiWords();
 
     /** Lucene's names, by index and path, which saves joining and hashing one for each value. */
@@ -22,7 +22,7 @@ final class Drafter implements DocumentWalker.Sink {
     private Map<String, String> namesInIndex = new HashMap<>();
     private int doc;
 
-    Draft draft() {
+    SegmentDraft draft() {
         return draft;
     }
 

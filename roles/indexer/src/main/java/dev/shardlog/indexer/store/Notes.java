@@ -53,7 +53,7 @@ public final class Notes {
 
         void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed);
 
-        void purge(Batch.Purge purge);
+        void purge(RefreshBatch.Purge purge);
     }
 
     private final Documents documents;
@@ -77,7 +77,7 @@ public final class Notes {
         }
         if (nowMicros - sweptMicros >= SWEEP_MICROS) {
             sweptMicros = nowMicros;
-            documents.purge(new Batch.Purge(shard, INDEX, nowMicros));
+            documents.purge(new RefreshBatch.Purge(shard, INDEX, nowMicros));
         }
     }
 
@@ -105,7 +105,7 @@ public final class Notes {
     public void drop(String name, int generation) throws IOException {
         String scope = scopeOf(name);
         if (generation == generationOf(name)) {
-            documents.purge(new Batch.Purge(shard, scope, Batch.Purge.EVERYTHING));
+            documents.purge(new RefreshBatch.Purge(shard, scope, RefreshBatch.Purge.EVERYTHING));
             String id = "generation/" + shard + "/" + name;
             documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)), true);
             scopes.remove(name);

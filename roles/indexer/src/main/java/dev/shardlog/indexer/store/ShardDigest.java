@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.search.Document;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.MessageDigest;
@@ -31,11 +31,11 @@ import org.apache.lucene.util.BytesRef;
  * @param newer by key, what is not in the view yet
  * @param leftOut the scopes that do not count: notes, and indexes that are dropped but not yet purged
  */
-public record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Change> newer, Set<String> leftOut) {
+public record ShardDigest(int shard, IndexSearcher view, Map<String, RefreshBatch.Change> newer, Set<String> leftOut) {
     private static final int HASH_BITS = 256;
 
     /** Call once: it releases the view. */
-    public Messages.Digest compute() throws IOException {
+    public IndexerMessages.Digest compute() throws IOException {
         Sum sum = new Sum(Bytes.newSha256());
         try {
             for (LeafReaderContext leaf : view.getIndexReader().leaves()) {
@@ -47,14 +47,15 @@ public record ShardDigest(int shard, IndexSearcher view, Map<String, Batch.Chang
                 }
             }
         } finally {
-            Store.release(view);
+            IndexStore.release(view);
         }
         newer.forEach((key, change) -> {
             if (change.document() != null && !leftOut.contains(change.mapping().index())) {
                 sum.add(key, change.document());
             }
         });
-        return new Messages.Digest(sum.documents, "%064x".formatted(sum.total.mod(BigInteger.TWO.pow(HASH_BITS))));
+        return new IndexerMessages.Digest(
+                sum.documents, "%064x".formatted(sum.total.mod(BigInteger.TWO.pow(HASH_BITS))));
     }
 
     private void addIndexed(LeafReader segment, String index, PostingsEnum inIndex, Sum sum) throws IOException {

@@ -1,5 +1,5 @@
 /**
- * One partition's Lucene index. Start at {@code Store}, which takes a {@code Batch} on each refresh and gives out
+ * One partition's Lucene index. Start at {@code IndexStore}, which takes a {@code RefreshBatch} on each refresh and gives out
  * views.
  *
  * <p>{@code Schema} says how documents lie in it, and {@code Notes} what a shard remembers beside them. A

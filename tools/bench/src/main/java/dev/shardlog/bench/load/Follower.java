@@ -1,15 +1,15 @@
 package dev.shardlog.bench.load;
 
 import dev.shardlog.bench.Calls;
-import dev.shardlog.bench.Crew;
+import dev.shardlog.bench.RunThreads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Clock;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.verdict.Hashes;
-import dev.shardlog.bench.verdict.History;
 import dev.shardlog.bench.verdict.Ledger;
 import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.bench.verdict.Reading;
+import dev.shardlog.bench.verdict.RunHistory;
 import dev.shardlog.bench.verdict.Seen;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.LogPage;
@@ -82,17 +82,17 @@ public final class Follower {
         Set<Integer> wanted = Set.copyOf(spec.shardsWithin(stage.shards()));
         for (int shard :
                 IntStream.of(stage.ownShards()).filter(wanted::contains).toArray()) {
-            History.OfShard history = stage.history().of(shard);
+            RunHistory.OfShard history = stage.history().of(shard);
             long from = Math.max(history.ledger().base(), heads.getOrDefault(shard, 0L));
             readings.put(shard, new Reading(name, shard, from, history.agreement(), stage.verdict()));
         }
     }
 
     public void start() {
-        readings.forEach((shard, reading) -> readers.add(stage.crew().start(() -> read(shard, reading))));
-        stage.crew().start(this::commitAsItGoes);
+        readings.forEach((shard, reading) -> readers.add(stage.workers().start(() -> read(shard, reading))));
+        stage.workers().start(this::commitAsItGoes);
         if (!spec.lag().isEmpty()) {
-            readers.add(stage.crew().start(this::timeCatchUps));
+            readers.add(stage.workers().start(this::timeCatchUps));
         }
         joined.countDown();
     }
@@ -110,7 +110,7 @@ public final class Follower {
                 && progress() > before);
         stopped = true;
         readers.forEach(Thread::interrupt);
-        Crew.join(readers);
+        RunThreads.join(readers);
         readings.forEach((shard, reading) -> {
             reading.close(reading.next() == tails[shard]);
             if (reading.next() < tails[shard]) {
@@ -189,7 +189,7 @@ public final class Follower {
             stage.verdict().tested(Promise.CLEANUP_WAITS_FOR_CONSUMERS, records.size());
             return records.size();
         } catch (Failure failure) {
-            if (failure.isPassing()) {
+            if (failure.isTransient()) {
                 return 0;
             }
             stage.verdict()

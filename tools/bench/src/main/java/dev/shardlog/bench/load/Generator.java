@@ -25,7 +25,7 @@ public final class Generator {
     private static final int PRELOAD_BATCHES_IN_FLIGHT = 16;
 
     private final Stage stage;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final Waits lateness = new Waits();
     private final List<List<Flow>> lanes = new ArrayList<>();
 
@@ -69,7 +69,7 @@ public final class Generator {
                 }
             }
             if (!writes.isEmpty()) {
-                Batch batch = new Batch(writes, dueS);
+                DueWrites batch = new DueWrites(writes, dueS);
                 stage.clock().sleepUntil(dueS);
                 lateness.record(dueS, stage.clock().nowS() - dueS, 1);
                 senders[producer].send(batch);
@@ -90,7 +90,7 @@ public final class Generator {
         }
     }
 
-    public Generator(Stage stage, Traffic traffic) {
+    public Generator(Stage stage, LoadClients traffic) {
         this.stage = stage;
         this.traffic = traffic;
         int laneCount = Math.clamp(
@@ -125,7 +125,7 @@ public final class Generator {
         RandomGenerator random = stage.contents(stage.random("preload"));
         int[] shards = stage.ownShards();
         Sender sender = traffic.errands();
-        Deque<Batch> inFlight = new ArrayDeque<>();
+        Deque<DueWrites> inFlight = new ArrayDeque<>();
         List<Workload.Drawn> writes = new ArrayList<>();
         long total = IntStream.of(shards).mapToLong(workload::preloaded).sum();
         long made = 0;
@@ -135,14 +135,14 @@ public final class Generator {
                     writes.add(workload.write(Op.UPSERT, shard, rank, random));
                     made++;
                     if (writes.size() == PRELOAD_BATCH_WRITES || made == total) {
-                        inFlight.add(new Batch(List.copyOf(writes), Batch.UNTIMED));
+                        inFlight.add(new DueWrites(List.copyOf(writes), DueWrites.UNTIMED));
                         sender.send(inFlight.getLast());
                         writes.clear();
                     }
                 }
             }
             while (inFlight.size() > (made == total ? 0 : PRELOAD_BATCHES_IN_FLIGHT)) {
-                if (!inFlight.removeFirst().await(Traffic.PATIENCE)) {
+                if (!inFlight.removeFirst().await(LoadClients.PATIENCE)) {
                     throw Failure.unknown("the cluster stopped taking the preload");
                 }
             }
@@ -153,7 +153,7 @@ public final class Generator {
     public List<Thread> start() {
         List<Thread> threads = new ArrayList<>();
         for (List<Flow> flows : lanes) {
-            threads.add(stage.crew().startTimed("generator-" + threads.size(), () -> run(flows)));
+            threads.add(stage.workers().startTimed("generator-" + threads.size(), () -> run(flows)));
         }
         return threads;
     }

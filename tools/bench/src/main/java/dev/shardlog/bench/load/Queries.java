@@ -4,7 +4,7 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Scenario;
-import dev.shardlog.bench.verdict.Document;
+import dev.shardlog.bench.verdict.HashedDocument;
 import dev.shardlog.bench.verdict.Replay;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Op;
@@ -35,7 +35,7 @@ public final class Queries {
     private record Probe(int shard, double dueS) {}
 
     private final Stage stage;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final Waits waits = new Waits();
     private final List<Waits> visible;
     private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
@@ -44,7 +44,7 @@ public final class Queries {
 
     private volatile String firstFailure = "";
 
-    public Queries(Stage stage, Traffic traffic) {
+    public Queries(Stage stage, LoadClients traffic) {
         this.stage = stage;
         this.traffic = traffic;
         this.visible = Stream.generate(Waits::new).limit(stage.shards()).toList();
@@ -52,12 +52,12 @@ public final class Queries {
 
     /** The threads end once the load has, and its queries have been answered or have failed. */
     public List<Thread> start() {
-        Thread prober = stage.crew().startTimed("probes", this::sendProbes);
-        Thread finder = stage.crew().start(() -> findProbes(prober));
+        Thread prober = stage.workers().startTimed("probes", this::sendProbes);
+        Thread finder = stage.workers().start(() -> findProbes(prober));
         Scenario.Queries spec = stage.scenario().queries();
         return spec == null
                 ? List.of(prober, finder)
-                : List.of(prober, finder, stage.crew().startTimed("queries", () -> ask(spec)));
+                : List.of(prober, finder, stage.workers().startTimed("queries", () -> ask(spec)));
     }
 
     /** A query that failed has an infinite wait. */
@@ -100,7 +100,7 @@ public final class Queries {
                 fail(dueS, MOST_IN_FLIGHT + " queries were unanswered");
                 continue;
             }
-            stage.crew().start(() -> {
+            stage.workers().start(() -> {
                 try {
                     double fromS = kind == 1 ? writeOwn(write, dueS) : dueS;
                     if (kind <= 1) {
@@ -121,9 +121,9 @@ public final class Queries {
 
     /** Returns when the write was acknowledged, which is when its get falls due. */
     private double writeOwn(Workload.Drawn write, double dueS) throws InterruptedException {
-        Batch batch = new Batch(List.of(write), dueS);
+        DueWrites batch = new DueWrites(List.of(write), dueS);
         traffic.errands().send(batch);
-        if (!batch.await(Traffic.PATIENCE)) {
+        if (!batch.await(LoadClients.PATIENCE)) {
             throw Failure.unknown("the write to be read back was not acknowledged");
         }
         return stage.clock().nowS();
@@ -135,7 +135,7 @@ public final class Queries {
         try {
             Optional<JsonNode> answer =
                     Calls.await(stage.api().get(stage.index(), key.write().id()));
-            replay.returned(get, answer.map(Document::fingerprintOfHit).orElse(Document.ABSENT));
+            replay.returned(get, answer.map(HashedDocument::fingerprintOfHit).orElse(HashedDocument.ABSENT));
         } catch (Failure failure) {
             replay.failed(get);
             throw failure;
@@ -169,7 +169,8 @@ public final class Queries {
             }
             stage.clock().sleepUntil(dueS);
             unseen.put(number, new Probe(write.shard(stage.shards()), dueS));
-            traffic.errands().send(new Batch(List.of(new Workload.Drawn(write.shard(stage.shards()), write)), dueS));
+            traffic.errands()
+                    .send(new DueWrites(List.of(new Workload.Drawn(write.shard(stage.shards()), write)), dueS));
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.shardlog.bench.load;
 
 import dev.shardlog.bench.Stage;
-import dev.shardlog.bench.verdict.History;
 import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.RunHistory;
 import dev.shardlog.bench.verdict.Sent;
 import dev.shardlog.client.Producer;
 import dev.shardlog.protocol.Ack;
@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** One producer, with its writes entered in the history as they are sent and acknowledged. Any thread may call. */
 public final class Sender {
     private final Stage stage;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final Producer producer;
     private final @Nullable Sent[] lastByShard;
     private final AtomicInteger unended = new AtomicInteger();
     private volatile boolean crashed;
     private volatile boolean retired;
 
-    Sender(Stage stage, Traffic traffic, Producer producer) {
+    Sender(Stage stage, LoadClients traffic, Producer producer) {
         this.stage = stage;
         this.traffic = traffic;
         this.producer = producer;
@@ -31,7 +31,7 @@ public final class Sender {
 
     /** Never waits for the cluster. The lock makes the history's order the producer's. */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback takes every outcome.
-    public synchronized void send(Batch batch) {
+    public synchronized void send(DueWrites batch) {
         if (!traffic.admit(batch)) {
             for (int part = 0; part < batch.shards.length; part++) {
                 never(batch, part);
@@ -75,7 +75,7 @@ public final class Sender {
         producer.close();
     }
 
-    private void acked(Batch batch, int write, Ack ack) {
+    private void acked(DueWrites batch, int write, Ack ack) {
         int part = batch.partLedBy[write];
         if (part < 0) {
             return;
@@ -84,26 +84,26 @@ public final class Sender {
             stage.verdict()
                     .broken(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, ack + " is not of shard " + batch.shards[part]);
         }
-        History.OfShard history = stage.history().of(batch.shards[part]);
+        RunHistory.OfShard history = stage.history().of(batch.shards[part]);
         history.waits().record(batch.dueS, stage.clock().nowS() - batch.dueS, batch.parts[part].count());
         history.ledger().acked(batch.parts[part], ack.position(), ack.timestamp());
         batch.answered[part] = true;
     }
 
-    private void ended(Batch batch, @Nullable Throwable error) {
+    private void ended(DueWrites batch, @Nullable Throwable error) {
         try {
             if (error != null) {
                 abandon(batch, Failure.of(error));
             }
         } catch (RuntimeException unexpected) {
-            stage.crew().fail(unexpected);
+            stage.workers().fail(unexpected);
         }
         traffic.release(batch);
         unended.decrementAndGet();
         batch.end(error == null);
     }
 
-    private void abandon(Batch batch, Failure cause) {
+    private void abandon(DueWrites batch, Failure cause) {
         for (int part = 0; part < batch.shards.length; part++) {
             if (!batch.answered[part]) {
                 stage.history().of(batch.shards[part]).ledger().abandoned(batch.parts[part]);
@@ -124,7 +124,7 @@ public final class Sender {
         }
     }
 
-    private void never(Batch batch, int part) {
+    private void never(DueWrites batch, int part) {
         stage.history()
                 .of(batch.shards[part])
                 .waits()

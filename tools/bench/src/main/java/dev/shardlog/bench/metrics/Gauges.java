@@ -2,7 +2,7 @@ package dev.shardlog.bench.metrics;
 
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
-import dev.shardlog.bench.load.Traffic;
+import dev.shardlog.bench.load.LoadClients;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.runtime.Condition;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ public final class Gauges {
     private static final double PERIOD_S = 0.5;
 
     private final Stage stage;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final Map<String, Counter> cpuMicros = new ConcurrentSkipListMap<>();
     private final Map<String, Long> peakResidentBytes = new ConcurrentSkipListMap<>();
     private final Counter ownCpuMicros = new Counter();
@@ -30,7 +30,7 @@ public final class Gauges {
     private final Supplier<Map<String, Long>> residentBytes;
 
     /** {@code residentBytes} gives the memory in use by role, where that can be known. */
-    public Gauges(Stage stage, Traffic traffic, Supplier<Map<String, Long>> residentBytes) {
+    public Gauges(Stage stage, LoadClients traffic, Supplier<Map<String, Long>> residentBytes) {
         this.stage = stage;
         this.traffic = traffic;
         this.residentBytes = residentBytes;

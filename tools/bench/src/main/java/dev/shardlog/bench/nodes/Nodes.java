@@ -7,8 +7,8 @@ import dev.shardlog.bench.verdict.Verdict;
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.Blueprint;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class Nodes {
     private final LocalCluster cluster;
     private final Path dir;
-    private final Manifest manifest;
+    private final ClusterFile manifest;
     private final Control control;
-    private final List<Node> all = new CopyOnWriteArrayList<>();
-    private final List<Node> removed = new CopyOnWriteArrayList<>();
+    private final List<BenchNode> all = new CopyOnWriteArrayList<>();
+    private final List<BenchNode> removed = new CopyOnWriteArrayList<>();
     private final Impose imposed;
     private final boolean fragile;
     private boolean closed;
@@ -51,22 +51,23 @@ public final class Nodes {
         manifest.nodes().forEach(this::enlist);
     }
 
-    private Node enlist(Manifest.Entry entry) {
-        Node node = new Node(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed, fragile);
+    private BenchNode enlist(ClusterFile.Entry entry) {
+        BenchNode node =
+                new BenchNode(cluster, control, entry, Blueprint.configFile(dir, entry.name()), imposed, fragile);
         all.add(node);
         return node;
     }
 
     /** Starts a new node, in its role's first backend. */
-    public Node add(Role role) throws IOException, InterruptedException {
+    public BenchNode add(Role role) throws IOException, InterruptedException {
         String name = cluster.add(role, null, null);
-        Node node = enlist(cluster.manifest().node(name));
+        BenchNode node = enlist(cluster.manifest().node(name));
         node.started();
         return node;
     }
 
     /** Stops a node that has left the cluster, and deletes its data. */
-    public void remove(Node node) throws IOException, InterruptedException {
+    public void remove(BenchNode node) throws IOException, InterruptedException {
         all.remove(node);
         removed.add(node);
         node.retire();
@@ -76,12 +77,12 @@ public final class Nodes {
 
     public void up() throws IOException, InterruptedException {
         cluster.up();
-        for (Node node : all) {
+        for (BenchNode node : all) {
             node.started();
         }
     }
 
-    public Manifest manifest() {
+    public ClusterFile manifest() {
         return manifest;
     }
 
@@ -89,12 +90,12 @@ public final class Nodes {
         return control;
     }
 
-    public List<Node> all() {
+    public List<BenchNode> all() {
         return all;
     }
 
     /** Takes a role's label, or {@code all}. */
-    public List<Node> of(String role) {
+    public List<BenchNode> of(String role) {
         return all.stream()
                 .filter(node ->
                         role.equals(Event.Fault.ALL) || node.role().label().equals(role))
@@ -114,7 +115,7 @@ public final class Nodes {
     }
 
     public void judge(Verdict verdict) {
-        for (Node node : Stream.concat(all.stream(), removed.stream()).toList()) {
+        for (BenchNode node : Stream.concat(all.stream(), removed.stream()).toList()) {
             List<String> deaths = node.deaths();
             verdict.check(Promise.NO_PROCESS_DIES, deaths.isEmpty(), () -> String.join("; ", deaths));
         }
@@ -128,10 +129,10 @@ public final class Nodes {
         closed = true;
         boolean interrupted = Thread.interrupted();
         try {
-            all.forEach(Node::dismiss);
+            all.forEach(BenchNode::dismiss);
             cluster.down();
-            all.forEach(Node::deleteData);
-            Files.deleteIfExists(Manifest.file(dir));
+            all.forEach(BenchNode::deleteData);
+            Files.deleteIfExists(ClusterFile.file(dir));
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         } catch (InterruptedException again) {

@@ -2,7 +2,7 @@ package dev.shardlog.bench.timeline;
 
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
-import dev.shardlog.bench.nodes.Node;
+import dev.shardlog.bench.nodes.BenchNode;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.client.api.BackendList;
@@ -27,8 +27,8 @@ final class Changes {
     private final Nodes nodes;
     private final RandomGenerator random;
     private final List<Role> roles;
-    private @Nullable Node added;
-    private @Nullable Node leaving;
+    private @Nullable BenchNode added;
+    private @Nullable BenchNode leaving;
 
     Changes(Stage stage, Nodes nodes) {
         this.stage = stage;
@@ -41,17 +41,17 @@ final class Changes {
 
     /** Adds a node, or orders one removed if the last call added one. It returns at once, so faults meet the change. */
     void begin() throws IOException, InterruptedException {
-        Node newcomer = added;
+        BenchNode newcomer = added;
         if (newcomer == null) {
             added = nodes.add(roles.get(random.nextInt(roles.size())));
             stage.say().accept("added " + added.name());
             return;
         }
         // The run talks to the first writers and indexers, so those stay.
-        List<Node> peers = newcomer.role() == Role.WRITER || newcomer.role() == Role.INDEXER
+        List<BenchNode> peers = newcomer.role() == Role.WRITER || newcomer.role() == Role.INDEXER
                 ? List.of(newcomer)
                 : nodes.of(newcomer.role().label());
-        Node chosen = peers.get(random.nextInt(peers.size()));
+        BenchNode chosen = peers.get(random.nextInt(peers.size()));
         try {
             Calls.insist(() -> stage.api().removeNode(chosen.name()));
         } catch (Failure refusal) {
@@ -67,8 +67,8 @@ final class Changes {
     }
 
     /** Waits for a node that is being removed to leave, stops it and returns it. No fault may be under way. */
-    Optional<Node> finish() throws IOException, InterruptedException {
-        Node node = leaving;
+    Optional<BenchNode> finish() throws IOException, InterruptedException {
+        BenchNode node = leaving;
         leaving = null;
         if (node == null) {
             return Optional.empty();
@@ -88,7 +88,7 @@ final class Changes {
         return Optional.of(node);
     }
 
-    private boolean hasLeft(Node node) throws InterruptedException {
+    private boolean hasLeft(BenchNode node) throws InterruptedException {
         return Calls.attempt(stage.api().status())
                 .filter(Status::confirmed)
                 .filter(status ->

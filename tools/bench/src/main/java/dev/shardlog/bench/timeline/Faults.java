@@ -1,9 +1,9 @@
 package dev.shardlog.bench.timeline;
 
 import dev.shardlog.bench.Stage;
-import dev.shardlog.bench.load.Batch;
-import dev.shardlog.bench.load.Traffic;
-import dev.shardlog.bench.nodes.Node;
+import dev.shardlog.bench.load.DueWrites;
+import dev.shardlog.bench.load.LoadClients;
+import dev.shardlog.bench.nodes.BenchNode;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.verdict.Promise;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** Applies each fault to the nodes that it picks, undoes it, and times the recovery. Any thread may call. */
 public final class Faults {
     private interface Step {
-        void on(Node node) throws IOException, InterruptedException;
+        void on(BenchNode node) throws IOException, InterruptedException;
     }
 
     /** How to begin a fault on a node, and how to end it. */
@@ -33,11 +33,11 @@ public final class Faults {
     private final Stage stage;
     private final Nodes nodes;
     private final Switches switches;
-    private final Traffic traffic;
+    private final LoadClients traffic;
     private final Picker picker;
     private final List<Hit> hits = new CopyOnWriteArrayList<>();
 
-    public Faults(Stage stage, Nodes nodes, Switches switches, Traffic traffic) {
+    public Faults(Stage stage, Nodes nodes, Switches switches, LoadClients traffic) {
         this.stage = stage;
         this.nodes = nodes;
         this.switches = switches;
@@ -64,14 +64,14 @@ public final class Faults {
 
     /** Returns when the fault is over, and every shard has taken a write since or the run has given up on that. */
     void inflict(Event.Fault fault) throws InterruptedException {
-        List<Node> victims;
+        List<BenchNode> victims;
         try {
             victims = picker.pick(fault);
         } catch (Failure nobody) {
             stage.verdict().broken(Promise.FAULTS_ARE_APPLIED, fault.id() + ": " + nobody.getMessage());
             return;
         }
-        List<String> names = victims.stream().map(Node::name).toList();
+        List<String> names = victims.stream().map(BenchNode::name).toList();
         Set<Integer> shards = switches.view().shards().stream()
                 .filter(shard -> shard.writer() != null && names.contains(shard.writer()))
                 .filter(shard -> !(fault instanceof Event.HoldSeal))
@@ -83,7 +83,7 @@ public final class Faults {
         stage.say().accept(fault.id() + ": " + what);
         double fromS = stage.clock().nowS();
         // A partition has two sides, and each drops what it would send.
-        List<Node> involved = fault instanceof Event.Partition ? nodes.all() : victims;
+        List<BenchNode> involved = fault instanceof Event.Partition ? nodes.all() : victims;
         each(fault, involved, plan.begin());
         stage.clock().sleepUntil(fromS + fault.forS());
         double toS = stage.clock().nowS();
@@ -92,17 +92,17 @@ public final class Faults {
         hits.add(new Hit(fault.id(), what, fromS, toS, recoverS(fault, toS), shards));
     }
 
-    private Plan plan(Event.Fault fault, List<Node> victims) {
+    private Plan plan(Event.Fault fault, List<BenchNode> victims) {
         Step lift = node -> node.lift(fault.id());
         return switch (fault) {
-            case Event.Pause _ -> new Plan("pause", Node::pause, Node::thaw);
+            case Event.Pause _ -> new Plan("pause", BenchNode::pause, BenchNode::thaw);
             case Event.SaveDisk _ -> new Plan("save the disk of", node -> node.saveDisk(fault.id()), node -> {});
             case Event.Kill kill ->
                 new Plan(
                         (kill.loseUnsynced() ? "cut the power of" : "kill")
                                 + (kill.disk().equals(Event.Kill.SAME) ? "" : " (back on disk '" + kill.disk() + "')"),
                         node -> node.kill(kill.loseUnsynced(), kill.disk()),
-                        Node::restart);
+                        BenchNode::restart);
             case Event.Partition partition ->
                 new Plan(
                         "cut " + partition.cutFrom() + " (" + partition.direction() + ") from",
@@ -123,11 +123,11 @@ public final class Faults {
     }
 
     /** The victims stay in touch with each other, unless they are all of a role that they are cut from. */
-    private Impairment sideOf(Node node, Event.Partition partition, List<Node> victims) {
-        List<Node> named = partition.cutFrom().stream()
+    private Impairment sideOf(BenchNode node, Event.Partition partition, List<BenchNode> victims) {
+        List<BenchNode> named = partition.cutFrom().stream()
                 .flatMap(role -> nodes.of(role).stream())
                 .toList();
-        List<Node> far = victims.containsAll(named)
+        List<BenchNode> far = victims.containsAll(named)
                 ? named
                 : named.stream().filter(peer -> !victims.contains(peer)).toList();
         List<Address> farSide = victims.contains(node) ? addresses(far, node) : List.of();
@@ -139,15 +139,15 @@ public final class Faults {
         return Impairment.cut(both, both);
     }
 
-    private static List<Address> addresses(List<Node> side, Node except) {
+    private static List<Address> addresses(List<BenchNode> side, BenchNode except) {
         return side.stream()
                 .filter(node -> !node.equals(except))
                 .flatMap(node -> node.addresses().stream())
                 .toList();
     }
 
-    private void each(Event.Fault fault, List<Node> some, Step step) throws InterruptedException {
-        stage.crew().forEach(some.size(), some.size(), i -> () -> {
+    private void each(Event.Fault fault, List<BenchNode> some, Step step) throws InterruptedException {
+        stage.workers().forEach(some.size(), some.size(), i -> () -> {
             try {
                 step.on(some.get(i));
             } catch (IOException | UncheckedIOException | Failure failed) {
@@ -162,12 +162,12 @@ public final class Faults {
     /** One write to each shard shows that it takes writes, however little other traffic it has. */
     private double recoverS(Event.Fault fault, double endS) throws InterruptedException {
         RandomGenerator random = stage.random("recovery " + fault.id());
-        Batch probe = new Batch(
+        DueWrites probe = new DueWrites(
                 IntStream.range(0, stage.shards())
                         .mapToObj(shard -> stage.workload().touch(shard, random))
                         .toList(),
-                Batch.UNTIMED);
+                DueWrites.UNTIMED);
         traffic.errands().send(probe);
-        return probe.await(Traffic.PATIENCE) ? stage.clock().nowS() - endS : Double.POSITIVE_INFINITY;
+        return probe.await(LoadClients.PATIENCE) ? stage.clock().nowS() - endS : Double.POSITIVE_INFINITY;
     }
 }

@@ -2,7 +2,7 @@ package dev.shardlog.bench.timeline;
 
 import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
-import dev.shardlog.bench.nodes.Node;
+import dev.shardlog.bench.nodes.BenchNode;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Pick;
@@ -32,7 +32,7 @@ final class Picker {
     private final Nodes nodes;
     private final Switches switches;
 
-    private final Map<String, CompletableFuture<List<Node>>> picked = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<List<BenchNode>>> picked = new ConcurrentHashMap<>();
 
     Picker(Stage stage, Nodes nodes, Switches switches) {
         this.switches = switches;
@@ -41,9 +41,9 @@ final class Picker {
     }
 
     /** Throws a {@link Failure} if there is no such node. */
-    List<Node> pick(Event.Fault fault) throws InterruptedException {
+    List<BenchNode> pick(Event.Fault fault) throws InterruptedException {
         try {
-            List<Node> chosen = choose(fault, nodes.of(fault.role()));
+            List<BenchNode> chosen = choose(fault, nodes.of(fault.role()));
             if (chosen.isEmpty()) {
                 throw Failure.invalid("no " + fault.role() + " fits the pick " + fault.pick());
             }
@@ -55,14 +55,14 @@ final class Picker {
         }
     }
 
-    private List<Node> choose(Event.Fault fault, List<Node> ofRole) throws InterruptedException {
+    private List<BenchNode> choose(Event.Fault fault, List<BenchNode> ofRole) throws InterruptedException {
         return switch (fault.pick()) {
             case Pick.All _ -> ofRole;
             case Pick.Index(int index) -> ofRole.stream().skip(index).limit(1).toList();
             case Pick.SameAs(String event) ->
                 Calls.await(pickedBy(event)).stream().filter(ofRole::contains).toList();
             case Pick.Drawn(int count) -> {
-                List<Node> shuffled = new ArrayList<>(ofRole);
+                List<BenchNode> shuffled = new ArrayList<>(ofRole);
                 Collections.shuffle(shuffled, stage.random("pick " + fault.id()));
                 // A node that another fault has frozen or killed is the last choice.
                 shuffled.sort(Comparator.comparing(node -> !node.isAwake()));
@@ -78,7 +78,7 @@ final class Picker {
                         ? Set.of(Objects.requireNonNullElse(
                                 switches.view().shards().get(number).writer(), ""))
                         : serving(number);
-                List<Node> candidates = ofRole.stream()
+                List<BenchNode> candidates = ofRole.stream()
                         .filter(node -> serving.contains(node.name()))
                         .toList();
                 // Metadata members, coordinators and stores serve every shard, and so does the backend it is not on.
@@ -106,10 +106,10 @@ final class Picker {
     }
 
     /** Only the leader answers a request for the nodes' conditions. */
-    private Node leader() throws InterruptedException {
+    private BenchNode leader() throws InterruptedException {
         double deadlineS = stage.clock().nowS() + ELECTION_S;
         do {
-            for (Node member : nodes.of(Role.METADATA.label())) {
+            for (BenchNode member : nodes.of(Role.METADATA.label())) {
                 if (member.isAwake()
                         && Calls.attempt(nodes.control()
                                         .ask(
@@ -125,7 +125,7 @@ final class Picker {
         throw Failure.unknown("the metadata store has no leader");
     }
 
-    private CompletableFuture<List<Node>> pickedBy(String event) {
+    private CompletableFuture<List<BenchNode>> pickedBy(String event) {
         return picked.computeIfAbsent(event, absent -> new CompletableFuture<>());
     }
 }

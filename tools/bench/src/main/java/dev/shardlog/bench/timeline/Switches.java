@@ -1,7 +1,7 @@
 package dev.shardlog.bench.timeline;
 
 import dev.shardlog.bench.Calls;
-import dev.shardlog.bench.Crew;
+import dev.shardlog.bench.RunThreads;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Shards;
@@ -119,7 +119,7 @@ public final class Switches {
                                 .orderVersion();
                 return;
             } catch (Failure refusal) {
-                if (!refusal.isPassing() && refusal.kind() != Failure.Kind.CONFLICT) {
+                if (!refusal.isTransient() && refusal.kind() != Failure.Kind.CONFLICT) {
                     throw refusal;
                 }
                 stage.say().accept(event.id() + " was refused: " + refusal.getMessage());
@@ -197,7 +197,7 @@ public final class Switches {
     }
 
     /** Makes this the latest order for its shards, and returns the job that sends it, unless another part does. */
-    synchronized Crew.Job open(Event.Switch event) {
+    synchronized RunThreads.Job open(Event.Switch event) {
         List<Integer> shards = Objects.requireNonNullElse(event.shards(), new Shards("0-" + (stage.shards() - 1)))
                 .within(stage.shards());
         for (Order earlier : orders) {

@@ -23,9 +23,9 @@ public final class Timeline {
     /** The threads end once every fault has, and the cluster has recovered or failed to. */
     public List<Thread> start(boolean randomFaults) {
         List<Thread> threads = new ArrayList<>();
-        stage.scenario().timeline().forEach(event -> threads.add(stage.crew().start(() -> fire(event))));
+        stage.scenario().timeline().forEach(event -> threads.add(stage.workers().start(() -> fire(event))));
         if (randomFaults) {
-            threads.addAll(new Mischief(stage, this, faults.orElseThrow()).start());
+            threads.addAll(new RandomFaults(stage, this, faults.orElseThrow()).start());
         }
         return threads;
     }
@@ -53,7 +53,7 @@ public final class Timeline {
                                         ? "every shard"
                                         : "shards " + order.shards().text()) + " to " + order.to());
                 // An order may be refused for ever, and the end of the run must not wait for that.
-                stage.crew().start(switches.open(order));
+                stage.workers().start(switches.open(order));
             }
             case Event.Fault fault -> faults.orElseThrow().inflict(fault);
         }

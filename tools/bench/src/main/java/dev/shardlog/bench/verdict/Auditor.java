@@ -33,7 +33,7 @@ public final class Auditor implements Follower.Audit {
 
     @Override
     public void take(int shard, List<Seen> records, long[] hashes) {
-        History.OfShard history = stage.history().of(shard);
+        RunHistory.OfShard history = stage.history().of(shard);
         List<Seen> own = new ArrayList<>(records.size());
         for (int i = 0; i < hashes.length; i++) {
             Seen record = records.get(i);
@@ -61,7 +61,7 @@ public final class Auditor implements Follower.Audit {
         }
         LongAdder documents = new LongAdder();
         LongAdder inStock = new LongAdder();
-        stage.crew().forEach(own.length, SHARDS_AT_ONCE, nth -> () -> {
+        stage.workers().forEach(own.length, SHARDS_AT_ONCE, nth -> () -> {
             int shard = own[nth];
             Replay replay = stage.history().of(shard).replay();
             Map<String, Long> expected = replay.close();
@@ -112,7 +112,7 @@ public final class Auditor implements Follower.Audit {
                 stage.verdict()
                         .check(
                                 Promise.INDEX_EQUALS_REPLAY,
-                                Document.fingerprintOfHit(hit) == requireNonNull(expected.get(id)),
+                                HashedDocument.fingerprintOfHit(hit) == requireNonNull(expected.get(id)),
                                 () -> "document " + id + " differs from the replay: " + brief(hit));
             }
         }

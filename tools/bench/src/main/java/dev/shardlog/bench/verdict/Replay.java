@@ -22,7 +22,7 @@ public final class Replay {
     /** A state of a document, which first held after this many of the run's writes. */
     private record State(long since, long fingerprint) {}
 
-    private record Step(long position, Op op, String id, Document doc) {}
+    private record Step(long position, Op op, String id, HashedDocument doc) {}
 
     /** A get, from its call until the replay has passed every state that it could have seen. */
     public static final class Get {
@@ -47,7 +47,7 @@ public final class Replay {
 
     private final Ledger ledger;
     private final Verdict verdict;
-    private final Map<String, Document> documents = new HashMap<>();
+    private final Map<String, HashedDocument> documents = new HashMap<>();
     private final Deque<Step> ahead = new ArrayDeque<>();
     private final Map<String, List<Get>> gets = new HashMap<>();
     private long applied;
@@ -63,7 +63,7 @@ public final class Replay {
         for (Seen record : records) {
             Write write = record.write();
             byte[] doc = write.op() == Op.DELETE ? NO_FIELDS : write.doc();
-            steps.add(new Step(record.position(), write.op(), write.id(), Document.parse(doc)));
+            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc)));
         }
         synchronized (this) {
             ahead.addAll(steps);
@@ -141,12 +141,13 @@ public final class Replay {
         verdict.check(
                 Promise.GETS_ARE_FRESH,
                 get.states.stream().anyMatch(state -> state.since() <= get.newest && state.fingerprint() == get.answer),
-                () -> "a get of " + get.id + " returned " + (get.answer == Document.ABSENT ? "nothing" : "a document")
+                () -> "a get of " + get.id + " returned "
+                        + (get.answer == HashedDocument.ABSENT ? "nothing" : "a document")
                         + ", which matches no state that the log had during the call, from position " + get.oldest);
     }
 
     private long fingerprint(String id) {
-        Document document = documents.get(id);
-        return document == null ? Document.ABSENT : document.fingerprint();
+        HashedDocument document = documents.get(id);
+        return document == null ? HashedDocument.ABSENT : document.fingerprint();
     }
 }

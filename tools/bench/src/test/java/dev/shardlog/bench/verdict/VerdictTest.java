@@ -188,7 +188,7 @@ class VerdictTest {
     }
 
     private static long fingerprint(String source) {
-        return Document.fingerprintOfHit(ApiJson.MAPPER.readTree("{\"_source\": " + source + "}"));
+        return HashedDocument.fingerprintOfHit(ApiJson.MAPPER.readTree("{\"_source\": " + source + "}"));
     }
 
     private Sent send(Write write) {

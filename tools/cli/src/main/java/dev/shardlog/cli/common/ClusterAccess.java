@@ -2,8 +2,8 @@ package dev.shardlog.cli.common;
 
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Trust;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.net.URI;
@@ -85,8 +85,9 @@ public final class ClusterAccess extends ClusterFolder {
         if (tokenFile != null) {
             return Files.readString(tokenFile).strip();
         }
-        String token =
-                isRemote() ? System.getenv(TOKEN_VARIABLE) : Manifest.read(dir).token();
+        String token = isRemote()
+                ? System.getenv(TOKEN_VARIABLE)
+                : ClusterFile.read(dir).token();
         if (token == null) {
             throw Failure.invalid("--url needs a token: set " + TOKEN_VARIABLE + ", or give --token-file");
         }
@@ -95,7 +96,7 @@ public final class ClusterAccess extends ClusterFolder {
 
     public Trust trust() throws IOException {
         if (!isRemote()) {
-            return Manifest.read(dir).trust();
+            return ClusterFile.read(dir).trust();
         }
         return ca == null ? Trust.SYSTEM : Trust.of(ca);
     }

@@ -1,5 +1,5 @@
 /**
- * What commands share. Each is an {@code Action}, and finds its cluster through {@code ClusterFolder} or
+ * What commands share. Each is an {@code CliCommand}, and finds its cluster through {@code ClusterFolder} or
  * {@code ClusterAccess}.
  */
 package dev.shardlog.cli.common;

@@ -3,7 +3,7 @@ package dev.shardlog.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description = "Load JSON Lines, a JSON array or CSV, gzipped or not. Safe to interrupt and to repeat.")
-public final class LoadCommand extends Action {
+public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
     @Mixin

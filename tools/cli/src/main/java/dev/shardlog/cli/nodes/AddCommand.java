@@ -1,6 +1,6 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.Blueprint;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
         name = "add",
         description = "Add a node: start one in a local cluster, or write the folder of one for another machine.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
-public final class AddCommand extends Action {
+public final class AddCommand extends CliCommand {
     static final class Remote {
         @Option(
                 names = "--like",

@@ -1,6 +1,6 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "certs", description = "Make a node's key and certificate, signed by the cluster's authority.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
-public final class CertsCommand extends Action {
+public final class CertsCommand extends CliCommand {
     @Parameters(paramLabel = "HOST", arity = "1..*", description = "Each name or IP address that reaches the node.")
     private List<String> hosts;
 

@@ -1,6 +1,6 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.node.local.LocalCluster;
 import java.io.IOException;
@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "down", description = "Stop a local cluster's processes, and keep its data.")
-public final class DownCommand extends Action {
+public final class DownCommand extends CliCommand {
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
 

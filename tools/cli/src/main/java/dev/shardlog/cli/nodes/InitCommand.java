@@ -1,7 +1,7 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
-import dev.shardlog.cli.common.Table;
+import dev.shardlog.cli.common.CliCommand;
+import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.Description;
@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "init", description = "Create a cluster for several machines: one folder for each node.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
-public final class InitCommand extends Action {
+public final class InitCommand extends CliCommand {
     @Parameters(paramLabel = "FILE", description = "A YAML description of the hosts and their roles.")
     private Path description;
 
@@ -36,7 +36,7 @@ public final class InitCommand extends Action {
                         .map(node -> String.join(" ", node.name(), node.host(), node.zone()))
                         .toList());
         out.printf("Move each folder of %s to its host, keep no copy of it, and start its node there:%n%n", dir);
-        Table table = new Table("HOST", "COMMAND", "API");
+        TextTable table = new TextTable("HOST", "COMMAND", "API");
         for (NodeConfig node : blueprint.nodes()) {
             Path config = Path.of(node.name(), NodeConfig.FILE_NAME);
             table.add(node.host(), "shardlog run " + node.role().label() + " --config " + config, node.apiUrl());

@@ -1,6 +1,6 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.node.NodeMain;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "run", description = "Run one node in the foreground.")
 @SuppressWarnings("NullAway.Init") // picocli sets what is required.
-public final class RunCommand extends Action {
+public final class RunCommand extends CliCommand {
     @Parameters(
             paramLabel = "ROLE",
             arity = "0..1",

@@ -1,13 +1,13 @@
 package dev.shardlog.cli.nodes;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterFolder;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.OutsideBucket;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.node.local.LocalCluster.Lifetime;
-import dev.shardlog.node.local.Manifest;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         name = "up",
         description = "Start a local cluster, creating it if it is new.",
         modelTransformer = UpCommand.Settings.class)
-public final class UpCommand extends Action {
+public final class UpCommand extends CliCommand {
     @Mixin
     private ClusterFolder folder = new ClusterFolder();
 
@@ -100,7 +100,7 @@ public final class UpCommand extends Action {
         LocalCluster cluster = node != null || LocalCluster.exists(folder.dir)
                 ? LocalCluster.open(folder.dir, Lifetime.UNTIL_DOWN)
                 : LocalCluster.create(folder.dir, wanted, outside, Lifetime.UNTIL_DOWN);
-        Manifest manifest = cluster.manifest();
+        ClusterFile manifest = cluster.manifest();
         Map<String, String> stored = manifest.options().byKey();
         given.forEach((key, value) -> {
             if (!value.equals(stored.get(key))) {
@@ -125,7 +125,7 @@ public final class UpCommand extends Action {
                 health.status().label(),
                 manifest.options().shards(),
                 manifest.urls().getFirst(),
-                Manifest.file(folder.dir));
+                ClusterFile.file(folder.dir));
         health.reasons().forEach(reason -> out.println("  " + reason));
     }
 }

@@ -1,8 +1,8 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.cli.common.Table;
+import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.ConsumerList;
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.client.api.HttpApi;
@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "consumers", description = "Show who holds back cleanup, or drop a consumer.")
-public final class ConsumersCommand extends Action {
+public final class ConsumersCommand extends CliCommand {
     @Option(
             names = "--drop",
             paramLabel = "NAME",
@@ -61,7 +61,7 @@ public final class ConsumersCommand extends Action {
 
     /** The worst comes first. */
     static void print(List<ConsumerView> consumers, PrintWriter out) {
-        Table table = new Table("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "PAST RETENTION", "");
+        TextTable table = new TextTable("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "PAST RETENTION", "");
         consumers.stream()
                 .sorted(Comparator.comparingLong(ConsumerView::heldBytes).reversed())
                 .forEach(consumer -> table.add(

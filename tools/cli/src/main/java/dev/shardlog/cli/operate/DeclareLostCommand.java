@@ -1,6 +1,6 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
             "Declare that a node which is down, and its disk, will never answer again.",
             "Recovery stops waiting for it. Writes that only it still holds are lost."
         })
-public final class DeclareLostCommand extends Action {
+public final class DeclareLostCommand extends CliCommand {
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
 

@@ -1,6 +1,6 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.BackendList;
 import dev.shardlog.client.api.HttpApi;
@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
         name = "drain",
         description =
                 "Copy a backend's remaining history to another, so that it can be turned off. Safe to interrupt and to repeat.")
-public final class DrainCommand extends Action {
+public final class DrainCommand extends CliCommand {
     private static final long BYTES_PER_MB = 1_000_000;
 
     static final class Aim {

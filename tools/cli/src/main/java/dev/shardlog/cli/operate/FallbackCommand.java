@@ -2,7 +2,7 @@ package dev.shardlog.cli.operate;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "fallback",
         description = "Choose the backends that shards may fall back to when theirs stops answering.")
-public final class FallbackCommand extends Action {
+public final class FallbackCommand extends CliCommand {
     static final class Choice {
         @Option(names = "--exclude", paramLabel = "BACKEND", description = "Shards go there only on an order.")
         private @Nullable String exclude;

@@ -1,9 +1,9 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.cli.common.Table;
-import dev.shardlog.client.api.DeedList;
+import dev.shardlog.cli.common.TextTable;
+import dev.shardlog.client.api.HistoryList;
 import dev.shardlog.client.api.HttpApi;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "history", description = "Show who ordered what, and when.")
-public final class HistoryCommand extends Action {
+public final class HistoryCommand extends CliCommand {
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
 
@@ -23,18 +23,18 @@ public final class HistoryCommand extends Action {
 
     @Override
     protected void run(PrintWriter out) throws IOException {
-        DeedList deeds = cluster.ask(HttpApi::history);
+        HistoryList events = cluster.ask(HttpApi::history);
         if (json) {
-            printJson(deeds, out);
+            printJson(events, out);
             return;
         }
-        Table table = new Table("WHEN", "WHO", "ORDER", "WHAT");
-        deeds.history()
-                .forEach(deed -> table.add(
-                        Instant.EPOCH.plus(deed.at(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS),
-                        deed.by(),
-                        deed.order() == 0 ? "" : deed.order(),
-                        deed.what()));
+        TextTable table = new TextTable("WHEN", "WHO", "ORDER", "WHAT");
+        events.history()
+                .forEach(event -> table.add(
+                        Instant.EPOCH.plus(event.at(), ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS),
+                        event.by(),
+                        event.order() == 0 ? "" : event.order(),
+                        event.what()));
         table.print(out);
     }
 }

@@ -18,7 +18,7 @@ final class Patience {
         try {
             return Calls.insist(call, LIMIT, PAUSE);
         } catch (Failure failure) {
-            throw failure.isPassing() ? Failure.unknown(failure.getMessage() + "; " + consequence) : failure;
+            throw failure.isTransient() ? Failure.unknown(failure.getMessage() + "; " + consequence) : failure;
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Status;
@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
         name = "remove",
         description =
                 "Move a node's work to the others, and take it out of the cluster. Safe to interrupt and to repeat.")
-public final class RemoveCommand extends Action {
+public final class RemoveCommand extends CliCommand {
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
 

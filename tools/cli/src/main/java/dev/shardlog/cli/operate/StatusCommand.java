@@ -2,9 +2,9 @@ package dev.shardlog.cli.operate;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.cli.common.Table;
+import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.Status;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the shards on each backend, the nodes and the consumers' lag.")
-public final class StatusCommand extends Action {
+public final class StatusCommand extends CliCommand {
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
 
@@ -38,7 +38,7 @@ public final class StatusCommand extends Action {
         out.println();
         printBackends(status, out);
         out.println();
-        Table nodes = new Table("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
+        TextTable nodes = new TextTable("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
         status.nodes()
                 .forEach(node -> nodes.add(
                         node.name(),
@@ -80,7 +80,7 @@ public final class StatusCommand extends Action {
     }
 
     private static void printBackends(Status status, PrintWriter out) {
-        Table backends = new Table("BACKEND", "SHARDS", "WRITES/S", "REFUSED/S", "P99", "ROOM", "FALLBACK");
+        TextTable backends = new TextTable("BACKEND", "SHARDS", "WRITES/S", "REFUSED/S", "P99", "ROOM", "FALLBACK");
         status.switching()
                 .backends()
                 .forEach(backend -> backends.add(

@@ -2,7 +2,7 @@ package dev.shardlog.cli.operate;
 
 import static dev.shardlog.cli.operate.Patience.patiently;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.PlanList;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that change a switch which is under way. */
-public abstract class SteerCommand extends Action {
+public abstract class SteerCommand extends CliCommand {
     private static final String UNSURE = "it may have taken effect; see 'shardlog status'";
 
     @Command(name = "pause", description = "Stop a switch from moving more shards. Its guard goes on watching.")

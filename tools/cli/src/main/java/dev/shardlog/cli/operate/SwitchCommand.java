@@ -3,9 +3,9 @@ package dev.shardlog.cli.operate;
 import static dev.shardlog.cli.operate.Patience.patiently;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.cli.common.Table;
+import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.PlanList;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
 
 /** The cluster carries out a stored order by itself, so this only orders and then watches. */
 @Command(name = "switch", description = "Move shards' logs to a backend. Safe to interrupt and to repeat.")
-public final class SwitchCommand extends Action {
+public final class SwitchCommand extends CliCommand {
     @Option(names = "--to", required = true, paramLabel = "BACKEND", description = "Such as brokers or objects.")
     private String to = "";
 
@@ -147,7 +147,7 @@ public final class SwitchCommand extends Action {
     }
 
     private void printCheck(SwitchOrder.Check check, PrintWriter out) {
-        Table trials = new Table("WRITER", "TRIAL", "APPEND", "");
+        TextTable trials = new TextTable("WRITER", "TRIAL", "APPEND", "");
         check.writers()
                 .forEach(trial -> trials.add(
                         trial.writer(),

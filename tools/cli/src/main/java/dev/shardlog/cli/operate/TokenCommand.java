@@ -2,9 +2,9 @@ package dev.shardlog.cli.operate;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
-import dev.shardlog.cli.common.Table;
+import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.node.config.PrivateFiles;
 import dev.shardlog.runtime.Failure;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
         subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
 public final class TokenCommand {
     @Command(name = "create", description = "Create a token, and write it to a file that only you can read.")
-    static final class Create extends Action {
+    static final class Create extends CliCommand {
         @Mixin
         private ClusterAccess cluster = new ClusterAccess();
 
@@ -57,13 +57,13 @@ public final class TokenCommand {
     }
 
     @Command(name = "list", description = "List the named tokens and their rights.")
-    static final class ListAll extends Action {
+    static final class ListAll extends CliCommand {
         @Mixin
         private ClusterAccess cluster = new ClusterAccess();
 
         @Override
         protected void run(PrintWriter out) throws IOException {
-            Table table = new Table("NAME", "RIGHTS", "CREATED BY");
+            TextTable table = new TextTable("NAME", "RIGHTS", "CREATED BY");
             cluster.ask(HttpApi::tokens)
                     .tokens()
                     .forEach(token -> table.add(
@@ -76,7 +76,7 @@ public final class TokenCommand {
     }
 
     @Command(name = "revoke", description = "Revoke a token, which also ends its writers' connections.")
-    static final class Revoke extends Action {
+    static final class Revoke extends CliCommand {
         @Mixin
         private ClusterAccess cluster = new ClusterAccess();
 

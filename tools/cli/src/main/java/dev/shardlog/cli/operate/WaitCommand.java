@@ -1,6 +1,6 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.cli.common.Action;
+import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "wait", description = "Wait until the cluster is green, so that the next node may be stopped.")
-public final class WaitCommand extends Action {
+public final class WaitCommand extends CliCommand {
     /** Longer than it takes to notice a stopped node, so that the green from before a restart does not count. */
     private static final Duration STEADY = Duration.ofSeconds(3);
 

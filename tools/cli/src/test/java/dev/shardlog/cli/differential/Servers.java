@@ -6,8 +6,8 @@ import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import dev.shardlog.protocol.Write;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +61,7 @@ final class Servers implements AutoCloseable {
         running.push(cluster::down);
         cluster.up();
         server.awaitStart();
-        Manifest manifest = cluster.manifest();
+        ClusterFile manifest = cluster.manifest();
         ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token());
         running.push(client);
         theirs = server.api;

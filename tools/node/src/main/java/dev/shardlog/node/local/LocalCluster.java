@@ -15,7 +15,7 @@ import dev.shardlog.node.config.Newcomer;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.OutsideBucket;
 import dev.shardlog.node.config.Secrets;
-import dev.shardlog.node.local.Manifest.Entry;
+import dev.shardlog.node.local.ClusterFile.Entry;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.net.URI;
@@ -62,7 +62,7 @@ public final class LocalCluster {
     }
 
     public static boolean exists(Path dir) {
-        return Files.exists(Manifest.file(dir));
+        return Files.exists(ClusterFile.file(dir));
     }
 
     /** Writes a new cluster's folder, unless one of its ports is in use. It starts nothing. */
@@ -83,19 +83,19 @@ public final class LocalCluster {
                     .toList();
             String ca =
                     options.tls() ? cluster.dir.resolve(Authority.CERTIFICATE).toString() : null;
-            new Manifest(Manifest.VERSION, blueprint.token(), ca, options, nodes).write(dir);
+            new ClusterFile(ClusterFile.VERSION, blueprint.token(), ca, options, nodes).write(dir);
         }
         return cluster;
     }
 
     public static LocalCluster open(Path dir, Lifetime lifetime) throws IOException {
-        Manifest.read(dir);
+        ClusterFile.read(dir);
         return new LocalCluster(dir, lifetime);
     }
 
     /** Read afresh, since other processes may start nodes too. */
-    public Manifest manifest() throws IOException {
-        return Manifest.read(dir);
+    public ClusterFile manifest() throws IOException {
+        return ClusterFile.read(dir);
     }
 
     /** The node's process, if it runs or is paused. */
@@ -128,7 +128,8 @@ public final class LocalCluster {
      * cluster a little longer to turn green. If that takes a while, it tells what it is waiting for.
      */
     public Health up(Consumer<String> waitingFor) throws IOException, InterruptedException {
-        Manifest manifest = launch(manifest().nodes().stream().map(Entry::name).toList());
+        ClusterFile manifest =
+                launch(manifest().nodes().stream().map(Entry::name).toList());
         long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
         for (Entry node : manifest.nodes()) {
             awaitListening(node, deadlineNs);
@@ -168,7 +169,7 @@ public final class LocalCluster {
             throws IOException, InterruptedException {
         NodeConfig added;
         try (FileChannel _ = lock()) {
-            Manifest manifest = manifest();
+            ClusterFile manifest = manifest();
             int earlier = 0;
             while (Files.exists(dir.resolve(role.label() + "-" + (earlier + 1)))) {
                 earlier++;
@@ -208,7 +209,7 @@ public final class LocalCluster {
     /** Stops a node that has left the cluster, and no longer starts it. Its folder stays, and so its name is not used again. */
     public void forget(String node) throws IOException, InterruptedException {
         try (FileChannel _ = lock()) {
-            Manifest manifest = manifest();
+            ClusterFile manifest = manifest();
             Map<Boolean, List<Entry>> leaves = manifest.nodes().stream()
                     .collect(Collectors.partitioningBy(entry -> entry.name().equals(node)));
             end(requireNonNull(leaves.get(true)), TERM_WAIT);
@@ -228,9 +229,9 @@ public final class LocalCluster {
         }
     }
 
-    private synchronized Manifest launch(List<String> names) throws IOException {
+    private synchronized ClusterFile launch(List<String> names) throws IOException {
         try (FileChannel _ = lock()) {
-            Manifest manifest = manifest();
+            ClusterFile manifest = manifest();
             List<NodeConfig> missing = names.stream()
                     .map(manifest::node)
                     .filter(node -> processes.find(node).isEmpty())

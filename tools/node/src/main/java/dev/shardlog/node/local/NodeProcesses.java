@@ -45,7 +45,7 @@ final class NodeProcesses {
         this.dir = dir;
     }
 
-    long start(Manifest.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
+    long start(ClusterFile.Entry node, ClusterOptions cluster, LocalCluster.Lifetime lifetime) throws IOException {
         boolean attach = lifetime == LocalCluster.Lifetime.THIS_PROCESS;
         List<String> command = new ArrayList<>(attach && cluster.allowFaults() ? YIELD : List.of(DETACH));
         if (node.role() == Role.INDEXER) {
@@ -72,7 +72,7 @@ final class NodeProcesses {
     }
 
     /** A pid may have been reused, so it counts only if its process runs this node's configuration. */
-    Optional<ProcessHandle> find(Manifest.Entry node) {
+    Optional<ProcessHandle> find(ClusterFile.Entry node) {
         return Optional.ofNullable(node.pid())
                 .flatMap(ProcessHandle::of)
                 .filter(process -> process.info()
@@ -124,7 +124,7 @@ final class NodeProcesses {
         }
     }
 
-    private String config(Manifest.Entry node) {
+    private String config(ClusterFile.Entry node) {
         return Blueprint.configFile(dir, node.name()).toString();
     }
 }

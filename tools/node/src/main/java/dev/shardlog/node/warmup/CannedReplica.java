@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.runtime.Network;
 import dev.shardlog.search.Document;
-import dev.shardlog.search.Messages;
+import dev.shardlog.search.IndexerMessages;
 import dev.shardlog.search.Outcome;
 import dev.shardlog.search.query.Aggregation;
 import dev.shardlog.search.query.Key;
@@ -29,21 +29,23 @@ final class CannedReplica {
 
     static void serveOn(Network network) {
         network.serve(
-                Messages.GetDocument.class, get -> completedFuture(new Messages.Found(true, DOCUMENT, get.tail())));
-        network.serve(Messages.SurveyPartitions.class, survey -> completedFuture(STATISTICS));
-        network.serve(Messages.SearchPartitions.class, asked -> completedFuture(find(asked.search())));
-        network.serve(Messages.GetOutcomes.class, asked -> {
+                IndexerMessages.GetDocument.class,
+                get -> completedFuture(new IndexerMessages.Found(true, DOCUMENT, get.tail())));
+        network.serve(IndexerMessages.SurveyPartitions.class, survey -> completedFuture(STATISTICS));
+        network.serve(IndexerMessages.SearchPartitions.class, asked -> completedFuture(find(asked.search())));
+        network.serve(IndexerMessages.GetOutcomes.class, asked -> {
             int writes = asked.partitions().stream()
                     .mapToInt(places -> places.shards().length)
                     .sum();
             Outcome updated = new Outcome(Outcome.Kind.UPDATED, 1, 1, Outcome.NO_DETAIL);
-            return completedFuture(new Messages.Outcomes(Outcome.encode(Collections.nCopies(writes, updated))));
+            return completedFuture(new IndexerMessages.Outcomes(Outcome.encode(Collections.nCopies(writes, updated))));
         });
     }
 
-    private static Messages.Parts find(Search search) {
-        Messages.Hit hit = new Messages.Hit(1, Collections.nCopies(search.sort().size(), Key.of(1)), DOCUMENT);
-        return new Messages.Parts(List.of(new Messages.Part(
+    private static IndexerMessages.Parts find(Search search) {
+        IndexerMessages.Hit hit =
+                new IndexerMessages.Hit(1, Collections.nCopies(search.sort().size(), Key.of(1)), DOCUMENT);
+        return new IndexerMessages.Parts(List.of(new IndexerMessages.Part(
                 0,
                 search.top(),
                 true,

@@ -33,14 +33,14 @@ public final class HollowFiles {
         List<Extent> extents = new ArrayList<>();
         for (SegmentId segment : segments) {
             Extent extent = new Extent(id, segment, offset);
-            extent.extend(Block.of(segment, offset, 1, new byte[0]), Frames.FIRST_AT + extents.size() * bytesEach);
+            extent.extend(Block.of(segment, offset, 1, new byte[0]), FileFrames.FIRST_AT + extents.size() * bytesEach);
             extent.blockBytes = bytesEach;
             extents.add(extent);
         }
         Block real = Block.of(segments.getFirst(), offset, 1, new byte[bytes / REAL_PART]);
         // Written past the page cache, so that the first start reads the disk.
         try (Disk.File file = disk.openDirect(DataFile.nameOf(id))) {
-            int framesEnd = Frames.write(out, file, id, Frames.FIRST_AT, List.of(Block.join(List.of(real))));
+            int framesEnd = FileFrames.write(out, file, id, FileFrames.FIRST_AT, List.of(Block.join(List.of(real))));
             new FileIndex(id, framesEnd, true, extents).write(out, file);
         }
         try (RandomAccessFile file =

@@ -18,8 +18,8 @@ import dev.shardlog.host.FolderDisk;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.metadata.StoppedMembers;
 import dev.shardlog.node.config.ClusterOptions;
+import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
-import dev.shardlog.node.local.Manifest;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Wire;
@@ -49,7 +49,7 @@ final class LongHistory {
 
     private final String name;
     private final LocalCluster cluster;
-    private final Manifest manifest;
+    private final ClusterFile manifest;
     private final ShardlogClient client;
     private final HttpApi api;
     private final Producer producer;
@@ -61,7 +61,7 @@ final class LongHistory {
         cluster = LocalCluster.create(dir, options, LocalCluster.Lifetime.THIS_PROCESS);
         manifest = cluster.manifest();
         List<FolderDisk> members = new ArrayList<>();
-        for (Manifest.Entry member : manifest.nodes(Role.METADATA)) {
+        for (ClusterFile.Entry member : manifest.nodes(Role.METADATA)) {
             members.add(new FolderDisk(dir.resolve(member.data()).resolve("state")));
         }
         StoppedMembers.edit(members, Past::skipEpoch);
@@ -150,7 +150,7 @@ final class LongHistory {
     /** Commits, first alone and then while new nodes fetch the whole state, one after another. */
     private void metadata() throws Exception {
         List<Address> members = manifest.nodes(Role.METADATA).stream()
-                .map(Manifest.Entry::address)
+                .map(ClusterFile.Entry::address)
                 .toList();
         try (EventLoop loop = new EventLoop("commits", Throwable::printStackTrace)) {
             MetadataClient metadata = connect(loop, members);

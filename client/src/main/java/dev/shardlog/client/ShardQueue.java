@@ -1,0 +1,209 @@
+package dev.shardlog.client;
+
+import dev.shardlog.client.Submission.Part;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's entries for one shard, in order. They are sent without waiting for answers. After a refusal or a
+ * timeout the lane goes back to its oldest unanswered entry, and sends only that one until it is logged, so a shard in
+ * trouble meets one resend for each producer rather than a storm.
+ */
+final class ShardQueue {
+    /** A lane idle for this long takes a new id, because its shard may one day forget the old one. */
+    private static final Duration RENEW_AFTER = Duration.ofHours(1);
+
+    /**
+     * One sending of an entry.
+     *
+     * @param round how often the lane had gone back by then; refusals from earlier rounds are old news
+     */
+    record Attempt(ShardQueue lane, PendingEntry shipment, int round) {}
+
+    final int shard;
+    final Flow flow;
+
+    /** Whether the router has this lane in its queue. */
+    boolean scheduled;
+
+    private final Loop loop;
+    private final Router router;
+    private final ArrayDeque<PendingEntry> sent = new ArrayDeque<>(2);
+    private final ArrayDeque<PendingEntry> unsent = new ArrayDeque<>(2);
+    private final ArrayDeque<PendingEntry> audits = new ArrayDeque<>(0);
+    private ProducerId producer;
+    private boolean pipelined = true;
+    private long lastSequence;
+    private long lastUsedNs;
+    private int round;
+    private int failures;
+    private Loop.@Nullable Timer pause;
+
+    ShardQueue(Loop loop, Router router, Flow flow, int shard) {
+        this.loop = loop;
+        this.router = router;
+        this.flow = flow;
+        this.shard = shard;
+        this.producer = ProducerId.issue(loop);
+    }
+
+    void add(Part part, long nowNs) {
+        if (lastSequence > 0 && sent.isEmpty() && unsent.isEmpty() && nowNs - lastUsedNs > RENEW_AFTER.toNanos()) {
+            producer = ProducerId.issue(loop);
+            lastSequence = 0;
+        }
+        lastUsedNs = nowNs;
+        if (unsent.isEmpty() || !unsent.getLast().join(part)) {
+            enqueue(part, ++lastSequence, nowNs);
+        }
+    }
+
+    /** Takes the only entry of a lane whose caller does the numbering, and sends one request at a time. */
+    void addNumbered(Part part, ProducerId id, long sequence) {
+        producer = id;
+        pipelined = false;
+        enqueue(part, sequence, loop.nowNs());
+    }
+
+    private void enqueue(Part part, long sequence, long nowNs) {
+        unsent.addLast(new PendingEntry(part, sequence, nowNs));
+        router.schedule(this);
+    }
+
+    /** The next entry that may be sent now, with its header filled in. */
+    @Nullable
+    Attempt next() {
+        PendingEntry next = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
+        if (next == null) {
+            return null;
+        }
+        long oldest = sent.isEmpty() ? next.sequence : Math.min(next.sequence, sent.getFirst().sequence);
+        next.entry().number(producer, next.sequence, pipelined ? (int) (next.sequence - oldest + 1) : 0);
+        if (!next.isAcknowledged()) {
+            flow.countAttempts(next.entry().count());
+        }
+        return new Attempt(this, next, round);
+    }
+
+    /** Whether it holds anything that is not under way. */
+    boolean hasMore() {
+        return !unsent.isEmpty() || !audits.isEmpty();
+    }
+
+    /** When it was given the first of that. */
+    long oldestNs() {
+        return (audits.isEmpty() ? unsent : audits).getFirst().queuedNs;
+    }
+
+    private @Nullable PendingEntry takeUnsent() {
+        while (!unsent.isEmpty() && unsent.getFirst().settled) {
+            unsent.removeFirst();
+        }
+        int depth = failures > 0 ? 1 : Limits.PIPELINE_DEPTH;
+        if (unsent.isEmpty() || (!sent.isEmpty() && unsent.getFirst().sequence - sent.getFirst().sequence >= depth)) {
+            return null;
+        }
+        sent.addLast(unsent.removeFirst());
+        return sent.getLast();
+    }
+
+    void answered(Attempt attempt, Verdict verdict, long position, long timestamp) {
+        if (attempt.shipment().settled || flow.failure() != null) {
+            return;
+        }
+        switch (verdict) {
+            case LOGGED -> logged(attempt.shipment(), position, timestamp);
+            case CONFLICT ->
+                flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
+                        + attempt.shipment().sequence + " from this producer, or the same one with other content"));
+            case EXPIRED ->
+                flow.fail(new Failure(Failure.Kind.GONE, "shard " + shard + " no longer knows this producer"));
+            case OVERLOADED ->
+                failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
+            case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));
+            case DELAYED, OUT_OF_ORDER -> failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
+        }
+    }
+
+    private void logged(PendingEntry shipment, long position, long timestamp) {
+        Failure contradiction = shipment.contradiction(position, timestamp);
+        if (contradiction != null) {
+            flow.fail(contradiction);
+            return;
+        }
+        boolean audited = shipment.isAcknowledged();
+        double auditFraction = flow.options.auditFraction();
+        shipment.settled = audited || auditFraction == 0 || loop.random().nextDouble() >= auditFraction;
+        if (!shipment.settled && sent.contains(shipment)) {
+            audits.addLast(shipment);
+        }
+        while (!sent.isEmpty() && sent.getFirst().settled) {
+            sent.removeFirst();
+        }
+        failures = 0;
+        if (hasMore()) {
+            router.schedule(this);
+        }
+        if (audited) {
+            flow.countAudit();
+        } else {
+            shipment.acknowledge(position, timestamp);
+        }
+    }
+
+    void failed(Attempt attempt, Failure cause) {
+        if (attempt.round() != round || attempt.shipment().settled || flow.failure() != null) {
+            return;
+        }
+        ProducerOptions options = flow.options;
+        if (!cause.isTransient() || (!pipelined && cause.kind() == Failure.Kind.OVERLOADED)) {
+            flow.fail(cause);
+        } else if (loop.hasElapsed(attempt.shipment().queuedNs, options.patience())) {
+            flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
+        } else {
+            goBack();
+            long pauseNs =
+                    Math.min(options.maxBackoff().toNanos(), options.backoff().toNanos() << Math.min(failures++, 20));
+            pauseNs -= options.jitter() ? loop.random().nextLong(pauseNs / 2 + 1) : 0;
+            pause = loop.schedule(Duration.ofNanos(pauseNs), this::resume);
+            router.paused(this);
+        }
+    }
+
+    /** Sends everything again at once: a new owner has none of it in hand. */
+    void ownerChanged() {
+        goBack();
+        failures = 0;
+        resume();
+    }
+
+    private void goBack() {
+        round++;
+        audits.clear();
+        while (!sent.isEmpty()) {
+            unsent.addFirst(sent.removeLast());
+        }
+    }
+
+    private void resume() {
+        if (pause != null) {
+            pause.cancel();
+            pause = null;
+        }
+        router.resumed(this);
+    }
+
+    void abandon(Failure cause) {
+        goBack();
+        List<PendingEntry> shipments = List.copyOf(unsent);
+        unsent.clear();
+        shipments.forEach(shipment -> shipment.fail(cause));
+    }
+}

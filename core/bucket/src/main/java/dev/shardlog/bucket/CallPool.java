@@ -1,0 +1,30 @@
+package dev.shardlog.bucket;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import software.amazon.awssdk.services.s3.S3AsyncClient;
+
+/** Threads and connections for calls to the store. A call queues only behind those of its own lane. */
+final class CallPool implements AutoCloseable {
+    private final ExecutorService caller;
+    private final CompletableFuture<S3Clients> clients;
+
+    CallPool(String name, BucketConfig config, int maxConnections, Duration timeout) {
+        caller = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+        clients = CompletableFuture.supplyAsync(() -> new S3Clients(config, maxConnections, timeout), caller);
+    }
+
+    <T> CompletableFuture<T> call(int endpoint, Function<S3AsyncClient, CompletableFuture<T>> request) {
+        return clients.thenComposeAsync(built -> request.apply(built.get(endpoint)), caller);
+    }
+
+    @Override
+    public void close() {
+        caller.execute(() -> clients.join().close());
+        caller.shutdown();
+    }
+}

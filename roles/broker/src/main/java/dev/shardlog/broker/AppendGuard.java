@@ -1,0 +1,68 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which appends a broker may confirm. A seal is remembered until the registry says that the segment is no longer
+ * open, which shuts it just as well and never changes back.
+ */
+final class AppendGuard {
+    private static final Duration FORGET_EVERY = Duration.ofSeconds(1);
+
+    private static final class State {
+        boolean sealed;
+        long checkedAtChange = -1;
+        CompletableFuture<?> lastAppend = Done.now();
+    }
+
+    private final Registry registry;
+    private final Map<SegmentId, State> segments = new HashMap<>();
+    private long registryChanges;
+
+    AppendGuard(Loop loop, Registry registry) {
+        this.registry = registry;
+        registry.onChange(() -> registryChanges++);
+        loop.every(
+                FORGET_EVERY,
+                () -> segments.entrySet()
+                        .removeIf(entry -> entry.getValue().lastAppend.isDone() && !isOpen(entry.getKey())));
+    }
+
+    /** Whether an append is accepted. If so, a later seal's answer waits for {@code answered}. */
+    boolean admit(SegmentId segment, CompletableFuture<?> answered) {
+        State state = stateOf(segment);
+        if (state.checkedAtChange != registryChanges) {
+            state.checkedAtChange = registryChanges;
+            state.sealed |= !isOpen(segment);
+        }
+        if (!state.sealed) {
+            state.lastAppend = answered;
+        }
+        return !state.sealed;
+    }
+
+    void seal(SegmentId segment) {
+        stateOf(segment).sealed = true;
+    }
+
+    /** Completes once each accepted append to this segment is synced or has failed. It waits for no other segment's. */
+    CompletableFuture<Done> settled(SegmentId segment) {
+        return stateOf(segment).lastAppend.handle((synced, failed) -> Done.DONE);
+    }
+
+    private State stateOf(SegmentId segment) {
+        return segments.computeIfAbsent(segment, id -> new State());
+    }
+
+    private boolean isOpen(SegmentId segment) {
+        return registry.fate(segment) instanceof Fate.Open;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.indexer.files.PageCache;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import dev.shardlog.search.mapping.Mappings;
+
+/**
+ * What the parts of one indexer share.
+ *
+ * @param chores the lane for slow work that nothing urgent waits for: packing snapshots, hashing shards and scrubbing
+ */
+record IndexerContext(
+        String name,
+        Loop loop,
+        Metadata metadata,
+        LogSource log,
+        Bucket bucket,
+        IndexFolders folders,
+        PageCache pages,
+        IndexerTuning tuning,
+        Mappings mappings,
+        Worker chores) {}

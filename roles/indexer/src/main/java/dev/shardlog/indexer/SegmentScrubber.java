@@ -1,0 +1,72 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.search.IndexSearcher;
+
+/**
+ * Checks a replica's segments against their checksums, one after another, for as long as it is open. So damage to bytes
+ * that are cached, or that nothing reads, is mended while other copies are sound. It ends the replica, which is rebuilt.
+ */
+final class SegmentScrubber {
+    private static final long BYTES_PER_MILLISECOND = 2 << 10;
+    private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Worker lane;
+    private final Replica replica;
+
+    /** The segments that this pass has not reached. Only the lane uses it. */
+    private final Deque<String> unchecked = new ArrayDeque<>();
+
+    SegmentScrubber(Loop loop, Worker lane, Replica replica) {
+        this.loop = loop;
+        this.lane = lane;
+        this.replica = replica;
+    }
+
+    void start() {
+        restAfter(0);
+    }
+
+    private void restAfter(long bytes) {
+        loop.schedule(
+                LEAST_PAUSE.plusMillis(bytes / BYTES_PER_MILLISECOND),
+                () -> loop.when(replica.run(lane, this::checkNext), this::restAfter, ended -> {}));
+    }
+
+    /** Returns how many bytes it has read. */
+    private long checkNext() throws IOException {
+        IndexSearcher view = replica.store().acquire();
+        try {
+            if (unchecked.isEmpty()) {
+                view.getLeafContexts()
+                        .forEach(leaf -> unchecked.add(segmentOf(leaf).getSegmentName()));
+            }
+            for (String name = unchecked.poll(); name != null; name = unchecked.poll()) {
+                for (LeafReaderContext leaf : view.getLeafContexts()) {
+                    if (segmentOf(leaf).getSegmentName().equals(name)) {
+                        for (String file : segmentOf(leaf).getSegmentInfo().files()) {
+                            replica.store().folder().verify(file);
+                        }
+                        return segmentOf(leaf).getSegmentInfo().sizeInBytes();
+                    }
+                }
+            }
+            return 0;
+        } finally {
+            IndexStore.release(view);
+        }
+    }
+
+    private static SegmentReader segmentOf(LeafReaderContext leaf) {
+        return (SegmentReader) leaf.reader();
+    }
+}

@@ -1,0 +1,94 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One lane of requests to the bucket. It runs a bounded number at once, and tries each a few times. */
+final class BucketQueue implements Bucket {
+    private static final int ATTEMPTS = 4;
+    private static final Duration PAUSE = Duration.ofMillis(20);
+
+    private final Loop loop;
+    private final Bucket bucket;
+    private final int width;
+    private final Deque<Runnable> queued = new ArrayDeque<>();
+    private int running;
+
+    /** The callers bound what is queued. */
+    BucketQueue(Loop loop, Bucket bucket, int width) {
+        this.loop = loop;
+        this.bucket = bucket;
+        this.width = width;
+    }
+
+    @Override
+    public CompletableFuture<Done> put(String key, byte[] contents) {
+        return submit(() -> bucket.put(key, contents));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key) {
+        return submit(() -> bucket.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
+        return submit(() -> bucket.get(key, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<Listing> list(String prefix, String startAfter) {
+        return submit(() -> bucket.list(prefix, startAfter));
+    }
+
+    @Override
+    public CompletableFuture<Done> delete(List<String> keys) {
+        return submit(() -> bucket.delete(keys));
+    }
+
+    private <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> request) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        queued.add(() -> attempt(request, 1, result));
+        startQueued();
+        return result;
+    }
+
+    private <T> void attempt(Supplier<CompletableFuture<T>> request, int number, CompletableFuture<T> result) {
+        loop.when(
+                request.get(),
+                value -> {
+                    release();
+                    result.complete(value);
+                },
+                failure -> {
+                    if (failure.isTransient() && number < ATTEMPTS) {
+                        loop.schedule(
+                                PAUSE.multipliedBy((long) number * number), () -> attempt(request, number + 1, result));
+                    } else {
+                        release();
+                        result.completeExceptionally(Failure.unknown("the object store: " + failure.getMessage()));
+                    }
+                });
+    }
+
+    private void release() {
+        running--;
+        loop.execute(this::startQueued);
+    }
+
+    private void startQueued() {
+        while (running < width && !queued.isEmpty()) {
+            running++;
+            queued.remove().run();
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.shardlog.objectlog;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The incarnations whose objects this service knows. */
+final class BucketScans {
+    private static final Duration KEPT_FOR = Duration.ofSeconds(30);
+
+    private final ServiceContext context;
+    private final BucketQueue store;
+    private final Fences fences;
+    private final NavigableMap<Long, BucketScan> byIncarnation = new TreeMap<>();
+
+    BucketScans(ServiceContext context, Fences fences) {
+        this.context = context;
+        this.store = context.lane(48);
+        this.fences = fences;
+    }
+
+    BucketScan of(long incarnation) {
+        BucketScan survey =
+                byIncarnation.computeIfAbsent(incarnation, key -> new BucketScan(context.loop(), store, fences, key));
+        survey.touch();
+        return survey;
+    }
+
+    List<ObjectIndex> catalogs() {
+        return byIncarnation.values().stream().map(BucketScan::catalog).toList();
+    }
+
+    /** Forgets the incarnations that nobody asks about, unless their objects are this service's to clean up. */
+    void forgetIdle() {
+        byIncarnation.values().removeIf(survey -> {
+            long incarnation = survey.catalog().incarnation();
+            return incarnation != context.presence().incarnation()
+                    && survey.isIdleFor(KEPT_FOR)
+                    && (survey.catalog().isEmpty() || !context.looksAfter(incarnation));
+        });
+    }
+}

@@ -1,0 +1,142 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs cleanup. Each chore starts from what the store and the registry say now, and any service may do any of them at
+ * any time, so a crash or a second janitor costs only requests.
+ */
+final class Cleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final int KEYS_PER_DELETE = 1000;
+    private static final int SWEEPS_PER_PACK_SEARCH = 10;
+
+    /** No run has this incarnation, so its heir is the one service that searches the packs. */
+    private static final long NOBODY = 0;
+
+    private final ServiceContext context;
+    private final Loop loop;
+    private final BucketScans surveys;
+    private final BucketQueue store;
+    private final PackSweeper packs;
+    private final Compactor compactor;
+    private @Nullable List<Registry.Server> sweptFor;
+    private long sweptAtNs;
+    private int sweeps;
+
+    Cleaner(ServiceContext context, BucketScans surveys) {
+        this.context = context;
+        this.loop = context.loop();
+        this.surveys = surveys;
+        this.store = context.lane(4);
+        this.packs = new PackSweeper(context);
+        this.compactor = new Compactor(context, packs);
+    }
+
+    void start() {
+        repeat(this::deleteGarbage);
+        repeat(this::sweepIfDue);
+        loop.schedule(PAUSE, this::compact);
+        repeat(packs::round);
+    }
+
+    private void repeat(Supplier<CompletableFuture<?>> chore) {
+        loop.schedule(
+                PAUSE,
+                () -> loop.when(chore.get(), done -> repeat(chore), failure -> {
+                    LOG.debug("cleanup will try again: {}", failure.getMessage());
+                    repeat(chore);
+                }));
+    }
+
+    private CompletableFuture<?> deleteGarbage() {
+        surveys.forgetIdle();
+        List<CompletableFuture<Done>> deletes = new ArrayList<>();
+        for (ObjectIndex catalog : surveys.catalogs()) {
+            catalog.prune(context.registry(), loop.nowNs());
+            deletes.add(deleteGarbage(catalog));
+        }
+        return Futures.all(deletes);
+    }
+
+    private CompletableFuture<Done> deleteGarbage(ObjectIndex catalog) {
+        List<String> keys = catalog.garbage(KEYS_PER_DELETE);
+        return keys.isEmpty()
+                ? Done.now()
+                : store.delete(keys).thenCompose(done -> {
+                    catalog.deleted(keys);
+                    return deleteGarbage(catalog);
+                });
+    }
+
+    /** Goes on without a pause for as long as there is a backlog. */
+    private void compact() {
+        CompletableFuture<Integer> stored = completedFuture(0);
+        for (ObjectIndex catalog : surveys.catalogs()) {
+            if (!catalog.endedAtNs().isEmpty() && context.looksAfter(catalog.incarnation())) {
+                stored = stored.thenCompose(before -> compactor.round(catalog).thenApply(more -> before + more));
+            }
+        }
+        loop.when(stored, count -> loop.schedule(count == 0 ? PAUSE : Duration.ZERO, this::compact), loop::fail);
+    }
+
+    /** Looks for uploads that landed late, and for incarnations that have lost their service. */
+    private CompletableFuture<Done> sweepIfDue() {
+        List<Registry.Server> servers = context.registry().servers();
+        boolean changed = !servers.equals(sweptFor);
+        if (!changed && !loop.hasElapsed(sweptAtNs, context.tuning().sweepEvery())) {
+            return Done.now();
+        }
+        if ((changed || ++sweeps % SWEEPS_PER_PACK_SEARCH == 0) && context.looksAfter(NOBODY)) {
+            packs.search();
+        }
+        return sweepAfter("").thenApply(done -> {
+            sweptFor = servers;
+            sweptAtNs = loop.nowNs();
+            return done;
+        });
+    }
+
+    /** Visits each incarnation's prefix once, skipping the rest of its keys. */
+    private CompletableFuture<Done> sweepAfter(String startAfter) {
+        return store.list(Keys.LOG, startAfter).thenCompose(page -> {
+            List<Long> found = page.items().stream()
+                    .flatMapToLong(item -> Keys.parseIncarnation(item.key()).stream())
+                    .distinct()
+                    .boxed()
+                    .toList();
+            CompletableFuture<List<Done>> surveyed = Futures.all(
+                    found.stream().filter(context::looksAfter).map(this::survey).toList());
+            return surveyed.thenCompose(done -> !page.truncated()
+                    ? Done.now()
+                    : sweepAfter(
+                            found.isEmpty() ? page.items().getLast().key() : Keys.past(Keys.log(found.getLast()))));
+        });
+    }
+
+    /** One unreadable object must not keep the other incarnations from being swept. */
+    private CompletableFuture<Done> survey(long incarnation) {
+        return surveys.of(incarnation).refresh().exceptionally(error -> {
+            LOG.warn(
+                    "cannot survey {}: {}",
+                    Keys.log(incarnation),
+                    Failure.of(error).getMessage());
+            return Done.DONE;
+        });
+    }
+}

@@ -1,0 +1,51 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+
+/** What an {@link ObjectBackend} says to a service. */
+final class ServiceMessages {
+    private ServiceMessages() {}
+
+    /**
+     * Appends. It fails with {@code SEALED} if the incarnation is over.
+     *
+     * @param blocks joined blocks of any segments, each segment's in order
+     * @param closed segments whose appenders have closed
+     */
+    @WireName("objects.upload-blocks")
+    record UploadBlocks(long incarnation, byte[] blocks, List<SegmentId> closed) implements Request<Progress> {}
+
+    /**
+     * What has become of a message's blocks so far, as bit sets over their indexes. A block that the last answer leaves
+     * out must be sent again.
+     *
+     * @param missed not taken, because an earlier block of the segment has not arrived
+     * @param crowded in a segment that is spread over so many objects that it should end
+     */
+    record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded) {}
+
+    /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
+    @WireName("objects.seal-uploads")
+    record SealUploads(long incarnation, SegmentId segment) implements Request<Tail> {}
+
+    /** Where a sealed segment stops. */
+    record Tail(long offset) {
+        static final Tail DEAD = new Tail(-1);
+    }
+
+    @WireName("objects.read-uploads")
+    record ReadUploads(long incarnation, SegmentId segment, long offset, long limit, int maxBytes)
+            implements Request<Blocks> {}
+
+    record Blocks(byte[] joined) {}
+
+    /** Answered at once, whatever the store does. */
+    @WireName("objects.probe-uploader")
+    record ProbeUploader() implements Request<Pulse> {}
+
+    /** @param stalled whether the service has been unable to store anything for seconds */
+    record Pulse(boolean stalled) {}
+}

@@ -1,0 +1,81 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The blocks that arrived between two flushes, as one run for each segment. A batch is always stored whole, so any two
+ * runs of a segment, in whatever objects, are equal or disjoint.
+ */
+final class UploadBatch {
+    /** One segment's blocks. */
+    record Part(UploadingSegment segment, List<Block> blocks) {
+        long offset() {
+            return blocks.getFirst().offset();
+        }
+
+        long next() {
+            return blocks.getLast().nextOffset();
+        }
+
+        Table.Run run() {
+            return new Table.Run(
+                    segment.id(),
+                    offset(),
+                    next(),
+                    segment.confirmed(),
+                    blocks.stream().mapToInt(Block::size).sum());
+        }
+    }
+
+    private final Map<SegmentId, Part> parts = new LinkedHashMap<>();
+    private int bytes;
+    private int copiesInFlight;
+    private long sentAtNs;
+
+    void add(UploadingSegment segment, Block block) {
+        parts.computeIfAbsent(segment.id(), id -> new Part(segment, new ArrayList<>()))
+                .blocks()
+                .add(block);
+        bytes += block.size();
+    }
+
+    /** The parts that can still be confirmed. */
+    List<Part> wanted() {
+        return parts.values().stream().filter(part -> !part.segment().sealed()).toList();
+    }
+
+    boolean isWanted() {
+        return parts.values().stream().anyMatch(part -> !part.segment().sealed());
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    int copiesInFlight() {
+        return copiesInFlight;
+    }
+
+    long sentAtNs() {
+        return sentAtNs;
+    }
+
+    void sent(long nowNs) {
+        copiesInFlight++;
+        sentAtNs = nowNs;
+    }
+
+    void copyFailed() {
+        copiesInFlight--;
+    }
+
+    /** Lets go of the blocks, which a slower copy would otherwise keep in memory. */
+    void clear() {
+        parts.clear();
+    }
+}

@@ -1,0 +1,220 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.ServiceMessages.Progress;
+import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation's open segments, and the appends that wait for an answer. */
+final class UploadIntake implements Uploader.Listener {
+    /** How long an append is kept waiting before it is answered with what is known. */
+    static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final int MAX_WAITING_BLOCKS = 1 << 20;
+
+    /** What a run costs in the catalog, with room for second copies and for ended segments that wait to be packed. */
+    private static final int BYTES_PER_RUN = 100;
+
+    private static final int MIN_RUNS_PER_SEGMENT = 256;
+
+    private final long incarnation;
+    private final long maxRuns;
+    private final Loop loop;
+    private final Registry registry;
+    private final Uploader uploader;
+    private final Runnable onFenced;
+    private final Map<SegmentId, UploadingSegment> segments = new LinkedHashMap<>();
+    private final Trigger answering;
+    private List<Waiting> waiting = new ArrayList<>();
+    private int waitingBlocks;
+
+    UploadIntake(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Runnable onFenced) {
+        this.incarnation = catalog.incarnation();
+        this.maxRuns = context.tuning().shareBytes() / BYTES_PER_RUN;
+        this.loop = context.loop();
+        this.registry = context.registry();
+        this.onFenced = onFenced;
+        this.uploader = new Uploader(context, catalog, fetcher, fences, this);
+        this.answering = new Trigger(loop, Duration.ofMillis(1), this::answer);
+    }
+
+    static Failure over() {
+        return new Failure(Failure.Kind.SEALED, "that run of the object-log service is over");
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    boolean isStalled() {
+        return uploader.isStalled();
+    }
+
+    CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
+        request.closed().forEach(this::seal);
+        if (uploader.isFull() || waitingBlocks >= MAX_WAITING_BLOCKS) {
+            throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too much waiting for the store");
+        }
+        List<Block> blocks = Block.split(request.blocks());
+        Waiting append = new Waiting(blocks.size(), earlyParts);
+        for (int index = 0; index < blocks.size(); index++) {
+            Block block = blocks.get(index);
+            UploadingSegment segment = segment(block.segment());
+            if (!segment.sealed() && block.offset() == segment.accepted()) {
+                segment.accept(block);
+                uploader.add(segment, block);
+            }
+            append.owners[index] = segment;
+            append.nextOffsets[index] = block.nextOffset();
+        }
+        if (!append.update()) {
+            waiting.add(append);
+            waitingBlocks += blocks.size();
+        }
+        return append.answer;
+    }
+
+    /** Returns the tail. The seal is only in memory, which is enough: no other run confirms this one's segments. */
+    long seal(SegmentId id) {
+        UploadingSegment segment = segment(id);
+        segment.seal();
+        answering.request();
+        return segment.confirmed();
+    }
+
+    /** Forgets the segments that the registry now guards, and answers appends that have waited too long. */
+    void tidy() {
+        segments.values().removeIf(this::sealIfOver);
+        uploader.probeIfStalled();
+        answer();
+    }
+
+    @Override
+    public void stored(List<UploadBatch.Part> parts) {
+        for (UploadBatch.Part part : parts) {
+            sealIfOver(part.segment());
+            part.segment().stored(part.offset(), part.next());
+        }
+        answer();
+    }
+
+    @Override
+    public void fenced() {
+        retire();
+        onFenced.run();
+    }
+
+    /** Confirms nothing more. */
+    void retire() {
+        segments.values().forEach(UploadingSegment::seal);
+        waiting.forEach(append -> append.answer.completeExceptionally(over()));
+        waiting.clear();
+    }
+
+    private UploadingSegment segment(SegmentId id) {
+        UploadingSegment segment = segments.get(id);
+        if (segment == null) {
+            segment = new UploadingSegment(id);
+            if (!sealIfOver(segment)) {
+                segments.put(id, segment);
+            }
+        }
+        return segment;
+    }
+
+    private boolean sealIfOver(UploadingSegment segment) {
+        boolean over = !(registry.fate(segment.id()) instanceof Fate.Open);
+        if (over) {
+            segment.seal();
+        }
+        return over;
+    }
+
+    private boolean isCrowded(UploadingSegment segment) {
+        return segment.runs() > MIN_RUNS_PER_SEGMENT && (long) segment.runs() * segments.size() > maxRuns;
+    }
+
+    private void answer() {
+        List<Waiting> before = waiting;
+        waiting = new ArrayList<>();
+        for (Waiting append : before) {
+            if (append.update()) {
+                waitingBlocks -= append.owners.length;
+            } else {
+                waiting.add(append);
+            }
+        }
+    }
+
+    /** An append that has not had its last answer. It holds none of the blocks. */
+    private final class Waiting {
+        final CompletableFuture<Progress> answer = new CompletableFuture<>();
+        final UploadingSegment[] owners;
+        final long[] nextOffsets;
+        private final Consumer<Progress> earlyParts;
+        private final long arrivedNs = loop.nowNs();
+        private final BitSet undecided = new BitSet();
+        private final BitSet durable = new BitSet();
+        private final BitSet sealed = new BitSet();
+        private final BitSet missed = new BitSet();
+        private final BitSet crowded = new BitSet();
+
+        Waiting(int blocks, Consumer<Progress> earlyParts) {
+            this.owners = new UploadingSegment[blocks];
+            this.nextOffsets = new long[blocks];
+            this.earlyParts = earlyParts;
+            undecided.set(0, blocks);
+        }
+
+        /** Sends any news, and returns whether that was the last answer. */
+        boolean update() {
+            boolean news = false;
+            for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
+                BitSet outcome = outcome(owners[index], nextOffsets[index]);
+                if (outcome != null) {
+                    outcome.set(index);
+                    crowded.set(index, isCrowded(owners[index]));
+                    undecided.clear(index);
+                    news = true;
+                }
+            }
+            if (undecided.isEmpty() || loop.hasElapsed(arrivedNs, PATIENCE)) {
+                answer.complete(progress());
+                return true;
+            }
+            if (news) {
+                earlyParts.accept(progress());
+            }
+            return false;
+        }
+
+        private @Nullable BitSet outcome(UploadingSegment segment, long next) {
+            if (next <= segment.confirmed()) {
+                return durable;
+            }
+            if (segment.sealed()) {
+                return sealed;
+            }
+            return next > segment.accepted() ? missed : null;
+        }
+
+        private Progress progress() {
+            return new Progress(
+                    durable.toLongArray(), sealed.toLongArray(), missed.toLongArray(), crowded.toLongArray());
+        }
+    }
+}

@@ -1,0 +1,232 @@
+package dev.shardlog.objectstore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.objectstore.Comparison.Row;
+import dev.shardlog.objectstore.StoreMessages.Page;
+import dev.shardlog.objectstore.StoreMessages.Span;
+import dev.shardlog.objectstore.StoreMessages.Standing;
+import dev.shardlog.objectstore.StoreMessages.StoreScan;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares this node with all the others, over and over, and copies what it lacks. The first complete pass is the
+ * catch-up that every start needs, since the disk may be old. Later ones restore third copies, raise the horizon and
+ * remove tombstones.
+ */
+final class AntiEntropy {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    /** Keeps the share of time spent comparing about level as the store grows. */
+    private static final Duration PAUSE_PER_KEY = Duration.ofNanos(50_000);
+
+    private static final int PARALLEL_COPIES = 4;
+
+    private final Loop loop;
+    private final StorePeers peers;
+    private final LocalObjects local;
+    private final StoreReplica replica;
+    private final StoreTuning tuning;
+    private final long run;
+    private String waitingFor = "catching up with the other object stores";
+    private long nextFloor;
+
+    AntiEntropy(Loop loop, StorePeers peers, LocalObjects local, StoreReplica replica, StoreTuning tuning) {
+        this.loop = loop;
+        this.peers = peers;
+        this.local = local;
+        this.replica = replica;
+        this.tuning = tuning;
+        this.run = loop.random().nextLong() | 1;
+        loop.execute(this::startPass);
+    }
+
+    /** Empty if this node has caught up, and its last pass left nothing to copy. */
+    String waitingFor() {
+        return waitingFor;
+    }
+
+    private void startPass() {
+        Pass pass = new Pass();
+        loop.when(
+                pass.compareAfter("").thenCompose(done -> pass.finish()),
+                done -> {
+                    replica.setCaughtUp();
+                    waitingFor = "";
+                    replica.raiseFloor(nextFloor);
+                    nextFloor = pass.clock;
+                    replica.raiseClock(nextFloor);
+                    loop.schedule(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(local.size())), this::startPass);
+                },
+                failure -> {
+                    if (pass.recovering || pass.copyFailure != null) {
+                        waitingFor = (pass.recovering ? "catching up: " : "restoring copies: ") + failure.getMessage();
+                    }
+                    loop.schedule(pass.recovering ? RETRY_PAUSE : tuning.passPause(), this::startPass);
+                });
+    }
+
+    private final class Pass {
+        final boolean recovering = !replica.isCaughtUp();
+        long clock;
+
+        @Nullable
+        Failure copyFailure;
+
+        /** What this pass will have covered. It is fixed by the first pages, before anything is compared. */
+        private long reach = -1;
+
+        CompletableFuture<Done> compareAfter(String after) {
+            Span span = new Span("", after, tuning.pageEntries());
+            return peers.call(peers.self(), new StoreScan(recovering ? run : 0, span, null))
+                    .thenCompose(own -> Futures.all(IntStream.range(0, peers.count())
+                            .mapToObj(node -> node == peers.self() ? completedFuture(own) : scan(node, span, own))
+                            .toList()))
+                    .thenComposeAsync(this::compare, loop);
+        }
+
+        /** A peer's entries for this node's keys, as far as {@code own} reaches. Only a page that differs is sent. */
+        private CompletableFuture<Page> scan(int node, Span span, Page own) {
+            List<KeyVersion> shared = own.entries().stream()
+                    .filter(entry -> peers.holds(node, entry.key()))
+                    .toList();
+            String through = own.truncated() ? own.entries().getLast().key() : null;
+            Summary summary = new Summary(peers.self(), through, Summary.digest(shared));
+            return peers.call(node, new StoreScan(recovering ? run : 0, span, summary))
+                    .thenApply(
+                            page -> page.same() ? new Page(page.standing(), page.floor(), shared, false, true) : page)
+                    .exceptionallyCompose(error ->
+                            failedFuture(Failure.retryable("waiting for the object store at " + peers.address(node))));
+        }
+
+        private CompletableFuture<Done> compare(List<Page> pages) {
+            List<Standing> standings = pages.stream().map(Page::standing).toList();
+            checkCanProceed(standings);
+            if (reach < 0) {
+                clock = standings.stream().mapToLong(Standing::clock).max().orElseThrow();
+                reach = recovering
+                        ? standings.stream().mapToLong(Standing::horizon).max().orElseThrow()
+                        : pages.stream().mapToLong(Page::floor).min().orElseThrow();
+                if (recovering) {
+                    replica.raiseFloor(clock); // An earlier run may have promised a floor this high.
+                }
+            }
+            Page own = pages.get(peers.self());
+            if (pages.stream().filter(Page::same).count() == peers.count() - 1
+                    && own.entries().stream().allMatch(KeyVersion::live)) {
+                return own.truncated() ? compareAfter(own.entries().getLast().key()) : Done.now();
+            }
+            Map<Integer, Page> byNode = new TreeMap<>();
+            pages.forEach(page -> byNode.put(byNode.size(), page));
+            Comparison comparison = Comparison.of(byNode);
+            Deque<List<KeyVersion>> batches = plan(comparison.rows(), standings);
+            String resumeAfter = comparison.resumeAfter();
+            return Futures.all(IntStream.range(0, PARALLEL_COPIES)
+                            .mapToObj(lane -> copyAll(batches))
+                            .toList())
+                    .thenCompose(copied -> resumeAfter == null ? Done.now() : compareAfter(resumeAfter));
+        }
+
+        private void checkCanProceed(List<Standing> standings) {
+            if (standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
+                throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
+                        + " has lost objects; restore a disk");
+            }
+            if (peers.count() == 1 && !local.unreadable().isEmpty()) {
+                throw Failure.retryable("there is no other copy of the damaged files " + local.unreadable()
+                        + "; restore them, or delete them to accept their loss");
+            }
+            if (!recovering && !standings.stream().allMatch(Standing::caughtUp)) {
+                throw Failure.retryable("a peer is catching up");
+            }
+        }
+
+        /** Drops what is needless here, and returns what is lacking: each object alone, and the tombstones together. */
+        private Deque<List<KeyVersion>> plan(List<Row> rows, List<Standing> standings) {
+            Deque<List<KeyVersion>> batches = new ArrayDeque<>();
+            List<KeyVersion> tombstones = new ArrayList<>();
+            for (Row row : rows) {
+                KeyVersion newest = row.newest();
+                if (!peers.holds(peers.self(), newest.key())) {
+                    continue;
+                }
+                if (newest.live() ? isRevenant(row, standings) : isSpent(row, standings)) {
+                    local.drop(newest);
+                } else if (newest.newerThan(local.get(newest.key())) && (recovering || newest.version() <= reach)) {
+                    if (newest.live()) {
+                        batches.add(List.of(newest));
+                    } else {
+                        tombstones.add(newest);
+                    }
+                }
+            }
+            if (!batches.isEmpty() && !recovering) {
+                waitingFor = "restoring copies";
+            }
+            if (!tombstones.isEmpty()) {
+                batches.add(tombstones);
+            }
+            return batches;
+        }
+
+        /**
+         * Whether an old disk has brought back an object whose tombstone is gone. It takes two witnesses, since one
+         * could have lost the file.
+         */
+        private boolean isRevenant(Row row, List<Standing> standings) {
+            return witnesses(row, standings) == 2
+                    && row.byNode().keySet().stream()
+                            .noneMatch(node ->
+                                    row.hasNewest(node) && standings.get(node).caughtUp());
+        }
+
+        /** Whether a tombstone has done its work: no holder has an older object, or will take one. */
+        private boolean isSpent(Row row, List<Standing> standings) {
+            return row.newest().version() <= local.horizon()
+                    && row.byNode().values().stream().noneMatch(KeyVersion::live)
+                    && row.copies() + witnesses(row, standings) == peers.copies();
+        }
+
+        /** The holders that lack the newest entry, and whose horizon says that this is right. */
+        private long witnesses(Row row, List<Standing> standings) {
+            return IntStream.range(0, peers.count())
+                    .filter(node -> peers.holds(node, row.newest().key())
+                            && !row.hasNewest(node)
+                            && standings.get(node).horizon() >= row.newest().version())
+                    .count();
+        }
+
+        /** One copy that cannot be made does not hold up the others. */
+        private CompletableFuture<Done> copyAll(Deque<List<KeyVersion>> batches) {
+            List<KeyVersion> batch = batches.poll();
+            if (batch == null) {
+                return Done.now();
+            }
+            return replica.obtain(batch)
+                    .exceptionally(error -> {
+                        copyFailure = Failure.of(error);
+                        return Done.DONE;
+                    })
+                    .thenComposeAsync(tried -> copyAll(batches), loop);
+        }
+
+        CompletableFuture<Done> finish() {
+            return copyFailure != null
+                    ? failedFuture(copyFailure)
+                    : local.raiseHorizon(Math.min(reach, replica.settledFloor()));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.runtime.Utf8Order;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One state of a key: an object, or the tombstone that a delete leaves. Of two entries for a key, the newer counts.
+ *
+ * @param size in bytes; -1 for a tombstone
+ * @param checksum the CRC32C of the whole object
+ */
+record KeyVersion(String key, long version, int size, int checksum, long modifiedMillis) {
+    /** Concurrent requests can draw one version. Any order among them will do, if all nodes agree on it. */
+    private static final Comparator<KeyVersion> AGE = Comparator.comparingLong(KeyVersion::version)
+            .thenComparingInt(KeyVersion::size)
+            .thenComparingInt(KeyVersion::checksum)
+            .thenComparingLong(KeyVersion::modifiedMillis);
+
+    static final Comparator<String> KEY_ORDER = Utf8Order::compare;
+
+    private static final int BULK_BYTES = 256 << 10;
+
+    /** Whether an object must keep out of the way of the object log's uploads, for which writes are waiting. */
+    static boolean isBulk(String key, int size) {
+        return size > BULK_BYTES && !key.contains("/log/shared/");
+    }
+
+    boolean bulk() {
+        return isBulk(key, size);
+    }
+
+    static KeyVersion tombstone(String key, long version) {
+        return new KeyVersion(key, version, -1, 0, 0);
+    }
+
+    boolean live() {
+        return size >= 0;
+    }
+
+    boolean newerThan(@Nullable KeyVersion other) {
+        return other == null || AGE.compare(this, other) > 0;
+    }
+}

@@ -1,0 +1,67 @@
+package dev.shardlog.objectstore;
+
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the store's nodes say to each other. {@link StoreReplica} explains tokens, floors and horizons. */
+final class StoreMessages {
+    private StoreMessages() {}
+
+    /** Asks how a node stands. */
+    @WireName("store.hello")
+    record StoreHello() implements Request<Standing> {}
+
+    /**
+     * How a node stands.
+     *
+     * @param blank whether its disk has neither been created nor caught up
+     * @param clock the highest version that it has heard of
+     */
+    record Standing(long token, boolean caughtUp, boolean blank, long clock, long horizon) {}
+
+    /** Stores one new object, or any number of new tombstones, of one version. */
+    @WireName("store.write")
+    record StoreWrite(long token, List<KeyVersion> entries, byte[] contents) implements Request<Done> {}
+
+    /** Makes a node hold these entries or newer ones, fetching the objects that it lacks. */
+    @WireName("store.adopt")
+    record StoreAdopt(long token, List<KeyVersion> entries) implements Request<Done> {}
+
+    /** Asks a node that is caught up for its entries, on behalf of a client. */
+    @WireName("store.lookup")
+    record StoreLookup(long token, Span span) implements Request<Page> {}
+
+    /**
+     * Asks a node in any state for its entries, on behalf of a peer that compares itself with it.
+     *
+     * @param recoveringRun names the asker's run if it is not caught up; otherwise 0
+     * @param own narrows the answer to the asker's keys in a stretch; null from the first release
+     */
+    @WireName("store.scan")
+    record StoreScan(
+            long recoveringRun, Span span, @Nullable Summary own) implements Request<Page> {}
+
+    /** The first {@code limit} keys that start with {@code prefix} and sort after {@code after}. */
+    record Span(String prefix, String after, int limit) {}
+
+    /**
+     * A span's entries. Only a scan tells the floor.
+     *
+     * @param same whether the entries are left out because the asker's {@link Summary} is true of them
+     */
+    record Page(Standing standing, long floor, List<KeyVersion> entries, boolean truncated, boolean same) {}
+
+    /** Reads part of one version of an object. */
+    @WireName("store.fetch")
+    record StoreFetch(KeyVersion entry, int offset, int length) implements Request<Fetched> {}
+
+    /**
+     * The bytes asked for, or else what has replaced the object.
+     *
+     * @param bytes empty if there is a {@code newer} entry
+     */
+    record Fetched(byte[] bytes, @Nullable KeyVersion newer) {}
+}

@@ -1,0 +1,152 @@
+package dev.shardlog.objectstore;
+
+import static dev.shardlog.bucket.Holders.COPIES;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.bucket.Holders;
+import dev.shardlog.objectstore.StoreMessages.Fetched;
+import dev.shardlog.objectstore.StoreMessages.StoreFetch;
+import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
+final class StorePeers {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration FETCH_PATIENCE = Duration.ofMillis(200);
+
+    private final Loop loop;
+    private final Network network;
+    private final Network bulk;
+    private final List<Address> addresses;
+    private final int self;
+    private final Map<Class<?>, Function<Request<?>, CompletableFuture<?>>> handlers = new HashMap<>();
+
+    /** Large objects travel on the connections of {@code bulk}, so that nothing else waits behind them. */
+    StorePeers(Loop loop, Network network, Network bulk, List<Address> addresses, int self) {
+        this.loop = loop;
+        this.network = network;
+        this.bulk = bulk;
+        this.addresses = addresses;
+        this.self = self;
+    }
+
+    int count() {
+        return addresses.size();
+    }
+
+    int self() {
+        return self;
+    }
+
+    Address address(int node) {
+        return addresses.get(node);
+    }
+
+    int copies() {
+        return Math.min(COPIES, count());
+    }
+
+    /** How many disks make an entry durable. */
+    int quorum() {
+        return Math.min(2, count());
+    }
+
+    boolean holds(int node, String key) {
+        return Holders.include(node, count(), key);
+    }
+
+    List<Integer> all() {
+        return IntStream.range(0, count()).boxed().toList();
+    }
+
+    /** The holders of any of these keys, from this node on. */
+    List<Integer> holders(List<String> keys) {
+        return IntStream.range(self, self + count())
+                .mapToObj(node -> node % count())
+                .filter(node -> keys.stream().anyMatch(key -> holds(node, key)))
+                .toList();
+    }
+
+    boolean sharesKeysWith(int node) {
+        return Math.min(Math.floorMod(node - self, count()), Math.floorMod(self - node, count())) < COPIES;
+    }
+
+    <Q extends Request<R>, R> void serve(Class<Q> type, Function<Q, CompletableFuture<R>> handler) {
+        network.serve(type, handler);
+        handlers.put(type, request -> handler.apply(type.cast(request)));
+    }
+
+    /** Like {@link Network#call}, but a call to this node is not encoded, and may complete at once. */
+    @SuppressWarnings("unchecked") // serve() pairs each type of request with its type of answer.
+    <R> CompletableFuture<R> call(int node, Request<R> request) {
+        var handler = handlers.get(request.getClass());
+        if (node != self || handler == null) {
+            return (isBulk(request) ? bulk : network).call(addresses.get(node), request, TIMEOUT);
+        }
+        try {
+            return (CompletableFuture<R>) handler.apply(request);
+        } catch (Failure refusal) {
+            return failedFuture(refusal);
+        }
+    }
+
+    private static boolean isBulk(Request<?> request) {
+        return switch (request) {
+            case StoreWrite write -> write.entries().getFirst().bulk();
+            case StoreFetch fetch -> KeyVersion.isBulk(fetch.entry().key(), fetch.length());
+            default -> false;
+        };
+    }
+
+    /** Reads from this node if it can, and else from another holder. One that fails or is slow is passed over. */
+    CompletableFuture<Fetched> fetch(KeyVersion entry, int offset, int length) {
+        Fetch fetch = new Fetch(holders(List.of(entry.key())), new StoreFetch(entry, offset, length));
+        fetch.askNext();
+        return fetch.result;
+    }
+
+    private final class Fetch {
+        final CompletableFuture<Fetched> result = new CompletableFuture<>();
+        private final List<Integer> holders;
+        private final StoreFetch request;
+        private int asked;
+        private int failed;
+
+        Fetch(List<Integer> holders, StoreFetch request) {
+            this.holders = holders;
+            this.request = request;
+        }
+
+        void askNext() {
+            if (result.isDone() || asked == holders.size()) {
+                return;
+            }
+            Loop.Timer impatience = loop.schedule(FETCH_PATIENCE, this::askNext);
+            loop.when(
+                    call(holders.get(asked++), request),
+                    fetched -> {
+                        impatience.cancel();
+                        result.complete(fetched);
+                    },
+                    failure -> {
+                        impatience.cancel();
+                        if (++failed == holders.size()) {
+                            result.completeExceptionally(Failure.unknown("no node has a sound copy of '"
+                                    + request.entry().key() + "' now: " + failure.getMessage()));
+                        }
+                        askNext();
+                    });
+        }
+    }
+}

@@ -1,0 +1,240 @@
+package dev.shardlog.objectstore;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.objectstore.StoreMessages.Fetched;
+import dev.shardlog.objectstore.StoreMessages.Page;
+import dev.shardlog.objectstore.StoreMessages.Span;
+import dev.shardlog.objectstore.StoreMessages.Standing;
+import dev.shardlog.objectstore.StoreMessages.StoreAdopt;
+import dev.shardlog.objectstore.StoreMessages.StoreFetch;
+import dev.shardlog.objectstore.StoreMessages.StoreHello;
+import dev.shardlog.objectstore.StoreMessages.StoreLookup;
+import dev.shardlog.objectstore.StoreMessages.StoreScan;
+import dev.shardlog.objectstore.StoreMessages.StoreWrite;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One node's answers to the others, and to itself. Three numbers make them safe.
+ *
+ * <p>The <b>token</b> changes on each start, and when a restarted peer first scans this node. A vote needs a token
+ * that its asker knew before asking anyone. So if a peer voted and then lost its disk, this node's vote on the same
+ * request either comes before the scan, which then copies the entry, or is refused.
+ *
+ * <p>No new entry at or below the <b>floor</b> will ever appear here. It trails the clock by a pass.
+ *
+ * <p>The <b>horizon</b> is a version that every node's floor had passed before this node copied all that they held. So
+ * a key that is missing here has no object at or below it, and tombstones that old can go.
+ */
+final class StoreReplica {
+    private static final long MAX_PENDING_BYTES = 256 << 20;
+    private static final int BYTES_PER_ENTRY = 4 << 10;
+    private static final int MAX_RECENT_RUNS = 16;
+
+    private final Loop loop;
+    private final StorePeers peers;
+    private final LocalObjects local;
+    private final Map<KeyVersion, CompletableFuture<Done>> pending = new LinkedHashMap<>();
+    private final Deque<Long> recentRuns = new ArrayDeque<>();
+    private long pendingBytes;
+    private long token;
+    private long clock;
+    private long floor;
+    private boolean caughtUp;
+
+    StoreReplica(Loop loop, StorePeers peers, LocalObjects local) {
+        this.loop = loop;
+        this.peers = peers;
+        this.local = local;
+        this.token = loop.random().nextLong();
+        this.floor = local.newestVersion();
+        peers.serve(StoreHello.class, hello -> completedFuture(standing()));
+        peers.serve(StoreWrite.class, this::write);
+        peers.serve(StoreAdopt.class, this::adopt);
+        peers.serve(StoreLookup.class, this::lookUp);
+        peers.serve(StoreScan.class, this::scan);
+        peers.serve(StoreFetch.class, this::fetch);
+    }
+
+    Standing standing() {
+        return new Standing(token, caughtUp, local.isBlank(), clock(), local.horizon());
+    }
+
+    boolean isCaughtUp() {
+        return caughtUp;
+    }
+
+    void setCaughtUp() {
+        caughtUp = true;
+    }
+
+    long clock() {
+        return Math.max(Math.max(clock, floor), local.newestVersion());
+    }
+
+    /** Versions are drawn from a key's holders alone, so each must know of a floor well before it gets there. */
+    void raiseClock(long to) {
+        clock = Math.max(clock, to);
+    }
+
+    void raiseFloor(long to) {
+        floor = Math.max(floor, to);
+    }
+
+    /** The floor, held below whatever is still on its way to the disk. */
+    long settledFloor() {
+        long settled = floor;
+        for (KeyVersion entry : pending.keySet()) {
+            settled = Math.min(settled, entry.version() - 1);
+        }
+        return settled;
+    }
+
+    private CompletableFuture<Done> write(StoreWrite write) {
+        checkToken(write.token());
+        long version = write.entries().getFirst().version();
+        clock = Math.max(clock, version);
+        List<KeyVersion> lacking = lacking(write.entries());
+        if (!lacking.isEmpty() && version <= floor) {
+            throw Failure.retryable("the write took too long to reach a node");
+        }
+        return store(lacking, () -> local.add(lacking, write.contents())).thenApply(done -> checkToken(write.token()));
+    }
+
+    private CompletableFuture<Done> adopt(StoreAdopt adopt) {
+        checkToken(adopt.token());
+        List<KeyVersion> wanted = lacking(adopt.entries());
+        for (KeyVersion entry : wanted) {
+            if (entry.live() && entry.version() <= local.horizon()) {
+                throw Failure.retryable("'" + entry.key() + "' has been deleted since");
+            }
+        }
+        return obtain(wanted).thenApply(done -> checkToken(adopt.token()));
+    }
+
+    /** Stores these entries, or newer ones. Objects come from whichever holder has a sound copy. */
+    CompletableFuture<Done> obtain(List<KeyVersion> entries) {
+        List<CompletableFuture<Done>> steps = new ArrayList<>();
+        List<KeyVersion> tombstones = new ArrayList<>();
+        for (KeyVersion entry : entries) {
+            CompletableFuture<Done> underWay = pending.get(entry);
+            if (underWay != null) {
+                steps.add(underWay);
+            } else if (entry.live()) {
+                steps.add(store(List.of(entry), () -> copy(entry)));
+            } else {
+                tombstones.add(entry);
+            }
+        }
+        steps.add(store(tombstones, () -> local.add(tombstones, new byte[0])));
+        return Futures.all(steps).thenApply(all -> Done.DONE);
+    }
+
+    private CompletableFuture<Done> copy(KeyVersion entry) {
+        return peers.fetch(entry, 0, entry.size()).thenCompose(fetched -> {
+            KeyVersion newer = fetched.newer();
+            if (newer == null) {
+                return local.add(List.of(entry), fetched.bytes());
+            }
+            return obtain(lacking(List.of(newer)));
+        });
+    }
+
+    private CompletableFuture<Done> store(List<KeyVersion> entries, Supplier<CompletableFuture<Done>> work) {
+        if (entries.isEmpty()) {
+            return Done.now();
+        }
+        if (pendingBytes > MAX_PENDING_BYTES) {
+            return CompletableFuture.failedFuture(
+                    new Failure(Failure.Kind.OVERLOADED, "the object store's disk is behind"));
+        }
+        long bytes =
+                (long) entries.size() * BYTES_PER_ENTRY + entries.getFirst().size();
+        CompletableFuture<Done> stored = new CompletableFuture<>();
+        pendingBytes += bytes;
+        entries.forEach(entry -> pending.put(entry, stored));
+        Runnable settle = () -> {
+            pendingBytes -= bytes;
+            entries.forEach(entry -> pending.remove(entry, stored));
+        };
+        loop.when(
+                work.get(),
+                done -> {
+                    settle.run();
+                    stored.complete(done);
+                },
+                failure -> {
+                    settle.run();
+                    stored.completeExceptionally(failure);
+                });
+        return stored;
+    }
+
+    private List<KeyVersion> lacking(List<KeyVersion> entries) {
+        return entries.stream()
+                .filter(entry -> entry.newerThan(local.get(entry.key())))
+                .toList();
+    }
+
+    private CompletableFuture<Page> lookUp(StoreLookup lookup) {
+        checkToken(lookup.token());
+        if (!caughtUp) {
+            throw Failure.retryable(peers.address(peers.self()) + " is catching up");
+        }
+        return completedFuture(page(0, lookup.span(), local.scan(lookup.span())));
+    }
+
+    private CompletableFuture<Page> scan(StoreScan scan) {
+        if (scan.recoveringRun() != 0 && !recentRuns.contains(scan.recoveringRun())) {
+            token = loop.random().nextLong();
+            recentRuns.add(scan.recoveringRun());
+            if (recentRuns.size() > MAX_RECENT_RUNS) {
+                recentRuns.remove();
+            }
+        }
+        Summary theirs = scan.own();
+        if (theirs == null) {
+            return completedFuture(page(settledFloor(), scan.span(), local.scan(scan.span())));
+        }
+        List<KeyVersion> shared = peers.sharesKeysWith(theirs.node())
+                ? local.scan(scan.span(), theirs.through(), key -> peers.holds(theirs.node(), key))
+                : List.of();
+        return completedFuture(
+                Summary.digest(shared) == theirs.digest()
+                        ? new Page(standing(), settledFloor(), List.of(), false, true)
+                        : page(settledFloor(), scan.span(), shared));
+    }
+
+    private Page page(long settledFloor, Span span, List<KeyVersion> found) {
+        boolean truncated = found.size() > span.limit();
+        return new Page(standing(), settledFloor, truncated ? found.subList(0, span.limit()) : found, truncated, false);
+    }
+
+    private CompletableFuture<Fetched> fetch(StoreFetch fetch) {
+        KeyVersion held = local.get(fetch.entry().key());
+        if (held == null || fetch.entry().newerThan(held)) {
+            throw Failure.retryable(peers.address(peers.self()) + " has no copy");
+        }
+        return held.equals(fetch.entry())
+                ? local.read(held.key(), fetch.offset(), fetch.length()).thenApply(bytes -> new Fetched(bytes, null))
+                : completedFuture(new Fetched(new byte[0], held));
+    }
+
+    private Done checkToken(long offered) {
+        if (offered != token) {
+            throw Failure.conflict("a node of the object store has restarted");
+        }
+        return Done.DONE;
+    }
+}

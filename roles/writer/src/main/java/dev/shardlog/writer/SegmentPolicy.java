@@ -1,0 +1,144 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.Segment;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Decides where a shard's log belongs, and when it should start a new segment. */
+final class SegmentPolicy {
+    private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(1);
+
+    /** Shards roll up to a quarter early, by group. All at once would delay writes; one by one would cost many commits. */
+    private static final int ROLL_GROUPS = 7;
+
+    /** Keeps a backend that breaks every new segment from filling the chain with empty ones. */
+    private static final Duration MIN_AGE_WHEN_BROKEN = Duration.ofMillis(200);
+
+    /** A roll sends each write twice for as long as the backend lags, so one that is only due to age is then put off. */
+    private static final Duration LONG_LAG = Duration.ofMillis(400);
+
+    private static final Duration ROLL_PUT_OFF = Duration.ofSeconds(30);
+
+    /** A round of all lead-ins together copies at most one part in this many of what may be unreleased. */
+    private static final int LEAD_IN_PARTS = 6;
+
+    /** About as long as a cold path would keep a write waiting. */
+    private static final int URGENT_TICKS = 5;
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Function<String, Backend> backends;
+    private final Fallback fallback;
+    private final WriterTuning tuning;
+    private final Runnable steerSoon;
+
+    SegmentPolicy(
+            Loop loop,
+            Metadata metadata,
+            Function<String, Backend> backends,
+            Fallback fallback,
+            WriterTuning tuning,
+            Runnable steerSoon) {
+        this.steerSoon = steerSoon;
+        this.fallback = fallback;
+        this.loop = loop;
+        this.metadata = metadata;
+        this.backends = backends;
+        this.tuning = tuning;
+    }
+
+    /**
+     * The backend in the best standing that can take appends. Among equals that is the target, then the one that the shard
+     * is on. Others are considered only when one of those two is suspect, and a silent one is not worth moving to.
+     */
+    Optional<Destination> destination(Shard shard) {
+        Segment open = shard.chain().open();
+        String present = open == null ? shard.target() : open.backend();
+        if (isTrusted(shard.target()) && isTrusted(present)) {
+            return placeOn(shard.target(), shard).or(() -> placeOn(present, shard));
+        }
+        Stream<String> others = metadata.state().backends().values().stream()
+                .filter(spec -> !spec.excluded())
+                .map(BackendSpec::name);
+        return Stream.concat(Stream.of(shard.target(), present), others)
+                .filter(backend -> backend.equals(present) || fallback.standingOf(backend) != Fallback.Standing.SILENT)
+                .sorted(Comparator.comparing(fallback::standingOf))
+                .flatMap(backend -> placeOn(backend, shard).stream())
+                .findFirst();
+    }
+
+    private boolean isTrusted(String backend) {
+        return fallback.standingOf(backend) == Fallback.Standing.TRUSTED;
+    }
+
+    /** The shard is one of {@code among} that this writer owns. */
+    void steer(OwnedShard owned, ShardLog log, int among) {
+        if (!log.canCut()) {
+            return;
+        }
+        Optional<Destination> wanted = destination(metadata.state().shard(log.shard()));
+        if (wanted.isEmpty()) {
+            return;
+        }
+        if (!wanted.get().equals(Destination.of(log.segment()))
+                || (log.isBroken() && loop.hasElapsed(log.segmentOpenedNs(), MIN_AGE_WHEN_BROKEN))) {
+            // A bridge needs both segments, so with no metadata store to end it, a working segment is better kept.
+            if (log.isBroken()
+                    || (metadata.reachable() && (isUrgent(owned, log) || hasLedIn(owned, log, wanted.get(), among)))) {
+                owned.lead(null);
+                log.cut(wanted.get());
+            }
+        } else {
+            owned.lead(null);
+            if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable()) {
+                log.roll();
+            }
+        }
+    }
+
+    /** Whether writes would wait longer by staying than by moving to a cold place. */
+    private boolean isUrgent(OwnedShard owned, ShardLog log) {
+        return owned.stalledTicks() >= URGENT_TICKS
+                || log.isSegmentFailing()
+                || !isTrusted(log.segment().backend());
+    }
+
+    private boolean hasLedIn(OwnedShard owned, ShardLog log, Destination to, int among) {
+        LeadIn leadIn = owned.leadIn();
+        if (leadIn == null || !leadIn.destination.equals(to)) {
+            long roundBytes = tuning.unreleasedBytes() / LEAD_IN_PARTS / among;
+            leadIn = new LeadIn(loop, backends.apply(to.backend()), to, log.newSegmentId(), roundBytes, steerSoon);
+            owned.lead(leadIn);
+        }
+        return leadIn.isOver();
+    }
+
+    private boolean isDueToRoll(ShardLog log) {
+        long ageMillis = Math.clamp(
+                metadata.state().settings().retentionMillis() / 2,
+                tuning.minSegmentAge(log.segmentBytes()).toMillis(),
+                MAX_SEGMENT_AGE.toMillis());
+        ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
+        if (log.lag().compareTo(LONG_LAG) > 0) {
+            ageMillis += ROLL_PUT_OFF.toMillis();
+        }
+        return log.tail() > log.segment().start()
+                && (log.segmentBytes() >= tuning.segmentBytes()
+                        || log.isSegmentFull()
+                        || loop.hasElapsed(log.segmentOpenedNs(), Duration.ofMillis(ageMillis)));
+    }
+
+    private Optional<Destination> placeOn(String backend, Shard shard) {
+        return backends.apply(backend).place(shard.number()).map(placement -> new Destination(backend, placement));
+    }
+}

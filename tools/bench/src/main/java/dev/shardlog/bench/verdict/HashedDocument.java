@@ -1,0 +1,111 @@
+package dev.shardlog.bench.verdict;
+
+import java.util.Arrays;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A document boiled down to two numbers for each top-level field: a hash of its name, and its value if that is a
+ * number, or else a hash of it. It shares no code with the indexers, which is the point.
+ */
+public final class HashedDocument {
+    /** The fingerprint of a document that does not exist. */
+    public static final long ABSENT = 0;
+
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private long[] fields = new long[0];
+
+    private HashedDocument() {}
+
+    public static HashedDocument parse(byte[] json) {
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+            parser.nextToken();
+            return read(parser);
+        }
+    }
+
+    /** The fingerprint of the {@code _source} in the answer to a get. */
+    public static long fingerprintOfHit(JsonNode hit) {
+        try (JsonParser parser = hit.path("_source").traverse(ObjectReadContext.empty())) {
+            return parser.nextToken() == JsonToken.START_OBJECT ? read(parser).fingerprint() : ABSENT;
+        }
+    }
+
+    /** Reads the object at whose start the parser stands. */
+    private static HashedDocument read(JsonParser parser) {
+        HashedDocument document = new HashedDocument();
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            long name = parser.currentName().hashCode();
+            parser.nextToken();
+            document.put(name, value(parser));
+        }
+        return document;
+    }
+
+    void set(HashedDocument changes) {
+        for (int i = 0; i < changes.fields.length; i += 2) {
+            put(changes.fields[i], changes.fields[i + 1]);
+        }
+    }
+
+    void add(HashedDocument amounts) {
+        for (int i = 0; i < amounts.fields.length; i += 2) {
+            put(amounts.fields[i], bits(number(amounts.fields[i]) + Double.longBitsToDouble(amounts.fields[i + 1])));
+        }
+    }
+
+    /** The value of a numeric field; 0 if it is missing. */
+    double number(long name) {
+        int at = find(name);
+        return at == fields.length ? 0 : Double.longBitsToDouble(fields[at + 1]);
+    }
+
+    /** The order of the fields does not matter. */
+    public long fingerprint() {
+        long sum = 0;
+        for (int i = 0; i < fields.length; i += 2) {
+            sum += Hashes.mix(fields[i], fields[i + 1]);
+        }
+        return sum | 1;
+    }
+
+    private int find(long name) {
+        int at = 0;
+        while (at < fields.length && fields[at] != name) {
+            at += 2;
+        }
+        return at;
+    }
+
+    private void put(long name, long value) {
+        int at = find(name);
+        if (at == fields.length) {
+            fields = Arrays.copyOf(fields, at + 2);
+            fields[at] = name;
+        }
+        fields[at + 1] = value;
+    }
+
+    private static long value(JsonParser parser) {
+        return switch (parser.currentToken()) {
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> bits(parser.getDoubleValue());
+            case START_OBJECT -> read(parser).fingerprint();
+            case START_ARRAY -> {
+                long hash = 1;
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    hash = Hashes.mix(hash, value(parser));
+                }
+                yield hash;
+            }
+            default -> Hashes.mix(parser.currentToken().id(), parser.getString().hashCode());
+        };
+    }
+
+    private static long bits(double number) {
+        return Double.doubleToLongBits(number + 0.0);
+    }
+}
