@@ -23,11 +23,13 @@
     <module>core/log</module>
     <module>core/cluster</module>
     <module>core/reader</module>
-    <module>core/search</module>
+    <module>core/documents</module>
+    <module>core/query</module>
+    <module>core/index</module>
     <module>client</module>
+    <module>backends/broker</module>
+    <module>backends/objects</module>
     <module>roles/metadata</module>
-    <module>roles/broker</module>
-    <module>roles/object-log</module>
     <module>roles/object-store</module>
     <module>roles/writer</module>
     <module>roles/coordinator</module>
@@ -187,7 +189,17 @@
       </dependency>
       <dependency>
         <groupId>dev.shardlog</groupId>
-        <artifactId>shardlog-search</artifactId>
+        <artifactId>shardlog-documents</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.shardlog</groupId>
+        <artifactId>shardlog-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.shardlog</groupId>
+        <artifactId>shardlog-index</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.shardlog</groupId>
-      <artifactId>shardlog-search</artifactId>
+      <artifactId>shardlog-query</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>

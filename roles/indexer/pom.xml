@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.shardlog</groupId>
-      <artifactId>shardlog-search</artifactId>
+      <artifactId>shardlog-index</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
@@ -23,14 +23,6 @@
     <dependency>
       <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-bucket</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-analysis-common</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>

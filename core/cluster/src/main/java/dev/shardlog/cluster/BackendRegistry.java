@@ -120,14 +120,14 @@ public final class BackendRegistry implements Registry {
 
     @Override
     public CompletableFuture<Done> relocate(SegmentId segment, Placement from, Placement to) {
-        return metadata.commit(new Command.Relocate(segment, from, to)).thenApply(state -> Done.DONE);
+        return metadata.commit(new ChainCommand.Relocate(segment, from, to)).thenApply(state -> Done.DONE);
     }
 
     @Override
     public CompletableFuture<Done> fence(long incarnation) {
         return metadata.state().fences().contains(incarnation)
                 ? Done.now()
-                : metadata.commit(new Command.Fence(incarnation)).thenApply(state -> Done.DONE);
+                : metadata.commit(new MemberCommand.Fence(incarnation)).thenApply(state -> Done.DONE);
     }
 
     @Override

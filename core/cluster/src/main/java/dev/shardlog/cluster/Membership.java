@@ -84,7 +84,7 @@ public final class Membership implements Presence {
 
     private CompletableFuture<ClusterState> join(ClusterState synced) {
         Member known = synced.members().get(name());
-        return metadata.commit(new Command.Join(self, known == null ? 0 : known.incarnation()));
+        return metadata.commit(new MemberCommand.Join(self, known == null ? 0 : known.incarnation()));
     }
 
     private void joinEnded() {

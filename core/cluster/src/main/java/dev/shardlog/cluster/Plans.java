@@ -53,7 +53,7 @@ final class Plans {
                 .orElse(shard.target());
     }
 
-    static void steer(Draft draft, Command.Steer command) {
+    static void steer(Draft draft, OrderCommand.Steer command) {
         Plan plan = draft.before
                 .plan(command.order())
                 .orElseThrow(() -> Failure.conflict("a later order has replaced order " + command.order()));
@@ -62,10 +62,10 @@ final class Plans {
             case RESUME, ADVANCE -> Plan.Phase.RUNNING;
             case ROLL_BACK -> Plan.Phase.ROLLED_BACK;
         };
-        if (plan.phase() == wanted && command.turn() != Command.Steer.Turn.ADVANCE) {
+        if (plan.phase() == wanted && command.turn() != OrderCommand.Steer.Turn.ADVANCE) {
             return;
         }
-        if (!plan.isActive() && command.turn() != Command.Steer.Turn.ROLL_BACK) {
+        if (!plan.isActive() && command.turn() != OrderCommand.Steer.Turn.ROLL_BACK) {
             throw Failure.conflict(
                     "order " + plan.order() + (plan.phase() == Plan.Phase.DONE ? " is done" : " was rolled back"));
         }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.cluster.Command.Assign.Move;
+import dev.shardlog.cluster.MemberCommand.Assign.Move;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
@@ -34,7 +34,7 @@ final class ClusterStateTest {
     private ClusterState state = ClusterState.UNCREATED.apply(CREATE).apply(join("w1", 1, 0));
 
     private static Command join(String name, long incarnation, long replaces) {
-        return new Command.Join(
+        return new MemberCommand.Join(
                 new Member(name, Role.WRITER, "a", "", new Address(name, 1), "", incarnation, Liveness.UP), replaces);
     }
 
@@ -72,27 +72,27 @@ final class ClusterStateTest {
     }
 
     /** Ends shard 0's open segment at a position, and links a checkpointed one. */
-    private Command.Extend roll(long at) {
+    private ChainCommand.Extend roll(long at) {
         Segment last = chain().open();
         SegmentId id =
                 new SegmentId(0, chain().epoch(), last == null ? 0 : last.id().number() + 1);
         Segment.End end = new Segment.End(last == null ? 0 : last.offsetOf(at), 0, 0);
-        return new Command.Extend(
+        return new ChainCommand.Extend(
                 List.of(new Link(last == null ? null : last.id(), end, Segment.open(id, "brokers", HERE, at))),
                 List.of(id));
     }
 
     private Command trimAll() {
-        return new Command.Trim(List.of(requireNonNull(chain().open()).id()));
+        return new ChainCommand.Trim(List.of(requireNonNull(chain().open()).id()));
     }
 
     private void indexersPass(long position) {
-        state.shard(0).replicas().forEach(name -> apply(new Command.Pass(name, 0, Map.of(0, position))));
+        state.shard(0).replicas().forEach(name -> apply(new ConsumerCommand.Pass(name, 0, Map.of(0, position))));
     }
 
     @Test
     void creationComesFirstAndOnce() {
-        assertThatThrownBy(() -> ClusterState.UNCREATED.apply(new Command.Fence(1)))
+        assertThatThrownBy(() -> ClusterState.UNCREATED.apply(new MemberCommand.Fence(1)))
                 .hasMessageContaining("not been created");
         assertRefused(CREATE, Failure.Kind.CONFLICT);
         assertThat(state.shards()).hasSize(4).allSatisfy(shard -> {
@@ -104,7 +104,7 @@ final class ClusterStateTest {
     @Test
     void aStateSurvivesTheWire() {
         apply(roll(0));
-        apply(roll(5), new Command.Subscribe("reader"), new Command.Fence(3));
+        apply(roll(5), new ConsumerCommand.Subscribe("reader"), new MemberCommand.Fence(3));
         assertThat(Wire.decode(Wire.encode(state), ClusterState.class)).isEqualTo(state);
     }
 
@@ -118,16 +118,19 @@ final class ClusterStateTest {
 
     @Test
     void aDeadWritersShardsAreSpreadOverTheLiving() {
-        apply(join("w2", 2, 0), join("w3", 3, 0), new Command.Judge("w1", 99, Liveness.DOWN));
+        apply(join("w2", 2, 0), join("w3", 3, 0), new MemberCommand.Judge("w1", 99, Liveness.DOWN));
         assertThat(state.shards()).extracting(Shard::owner).containsOnly("w1");
-        apply(new Command.Judge("w1", 1, Liveness.DOWN));
+        apply(new MemberCommand.Judge("w1", 1, Liveness.DOWN));
         assertThat(state.shards()).extracting(Shard::owner).containsExactlyInAnyOrder("w2", "w2", "w3", "w3");
     }
 
     @Test
     void aLostRunStaysLostAndGetsNoShards() {
-        apply(join("w2", 2, 0), new Command.Judge("w2", 2, Liveness.LOST), new Command.Judge("w2", 2, Liveness.UP));
-        apply(new Command.Assign(List.of(new Move(0, chain().epoch(), "w2"))));
+        apply(
+                join("w2", 2, 0),
+                new MemberCommand.Judge("w2", 2, Liveness.LOST),
+                new MemberCommand.Judge("w2", 2, Liveness.UP));
+        apply(new MemberCommand.Assign(List.of(new Move(0, chain().epoch(), "w2"))));
         assertThat(state.members(Role.WRITER)).extracting(Member::liveness).containsExactly(Liveness.UP, Liveness.LOST);
         assertThat(state.shard(0).owner()).isEqualTo("w1");
     }
@@ -137,7 +140,7 @@ final class ClusterStateTest {
     void aLinkThatLandsAfterATakeoverDoesNothing() {
         apply(roll(0), join("w2", 2, 0));
         Command late = roll(10);
-        Command move = new Command.Assign(List.of(new Move(0, chain().epoch(), "w2")));
+        Command move = new MemberCommand.Assign(List.of(new Move(0, chain().epoch(), "w2")));
         apply(move);
         Chain taken = chain();
         apply(late, move);
@@ -153,10 +156,12 @@ final class ClusterStateTest {
         indexersPass(10);
         Command decided = trimAll();
         assertThat(state.apply(decided).shard(0).chain().head()).isEqualTo(10);
-        assertThat(state.apply(decided).apply(new Command.Subscribe("reader")).needed(0))
+        assertThat(state.apply(decided)
+                        .apply(new ConsumerCommand.Subscribe("reader"))
+                        .needed(0))
                 .isEqualTo(10);
 
-        apply(new Command.Subscribe("reader"), decided);
+        apply(new ConsumerCommand.Subscribe("reader"), decided);
         assertThat(chain().head()).isZero();
     }
 
@@ -191,43 +196,44 @@ final class ClusterStateTest {
     @Test
     @Tag("trap-47")
     void anOrderAndItsClearanceCannotOutliveTheNextOrder() {
-        Command there = new Command.Switch(1, 0, "objects", List.of(0));
-        apply(there, there, new Command.Switch(2, 1, "brokers", List.of(0)));
+        Command there = new OrderCommand.Switch(1, 0, "objects", List.of(0));
+        apply(there, there, new OrderCommand.Switch(2, 1, "brokers", List.of(0)));
         assertRefused(there, Failure.Kind.CONFLICT);
-        apply(new Command.Switch(3, 2, "objects", List.of(0)), new Command.Clear(1, List.of(0)));
+        apply(new OrderCommand.Switch(3, 2, "objects", List.of(0)), new OrderCommand.Clear(1, List.of(0)));
         assertThat(state.shard(0).target()).isEqualTo("brokers");
-        apply(new Command.Clear(3, List.of(0)));
+        apply(new OrderCommand.Clear(3, List.of(0)));
         assertThat(state.shard(0).target()).isEqualTo("objects");
     }
 
     @Test
     void anOrderNamesKnownShardsAndBackends() {
-        assertRefused(new Command.Switch(1, 0, "tape", List.of(0)), Failure.Kind.INVALID);
-        assertRefused(new Command.Switch(1, 0, "objects", List.of(0, 4)), Failure.Kind.NOT_FOUND);
+        assertRefused(new OrderCommand.Switch(1, 0, "tape", List.of(0)), Failure.Kind.INVALID);
+        assertRefused(new OrderCommand.Switch(1, 0, "objects", List.of(0, 4)), Failure.Kind.NOT_FOUND);
         assertThat(state.shard(0).desired()).isEqualTo("brokers");
     }
 
     @Test
     void aConsumersPositionsOnlyRiseAndBelongToOneRegistration() {
         indexersPass(100);
-        apply(new Command.Subscribe("reader"));
+        apply(new ConsumerCommand.Subscribe("reader"));
         long first = state.version();
         apply(
-                new Command.Pass("reader", first, Map.of(0, 7L)),
-                new Command.Pass("reader", first, Map.of(0, 3L)),
-                new Command.Subscribe("reader"));
+                new ConsumerCommand.Pass("reader", first, Map.of(0, 7L)),
+                new ConsumerCommand.Pass("reader", first, Map.of(0, 3L)),
+                new ConsumerCommand.Subscribe("reader"));
         assertThat(state.needed(0)).isEqualTo(7);
 
-        Command leave = new Command.Unsubscribe("reader", first);
-        apply(leave, new Command.Subscribe("reader"), leave);
-        assertRefused(new Command.Pass("reader", first, Map.of(0, 9L)), Failure.Kind.NOT_FOUND);
+        Command leave = new ConsumerCommand.Unsubscribe("reader", first);
+        apply(leave, new ConsumerCommand.Subscribe("reader"), leave);
+        assertRefused(new ConsumerCommand.Pass("reader", first, Map.of(0, 9L)), Failure.Kind.NOT_FOUND);
         assertThat(state.needed(0)).isZero();
     }
 
     @Test
     void onlyAnEndedSegmentIsRelocated() {
         apply(roll(0));
-        Command relocate = new Command.Relocate(chain().segments().getFirst().id(), HERE, THERE);
+        Command relocate =
+                new ChainCommand.Relocate(chain().segments().getFirst().id(), HERE, THERE);
         apply(relocate, roll(5));
         assertThat(chain().segments()).extracting(Segment::placement).containsExactly(HERE, HERE);
         apply(relocate);

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.cluster.Command.Steer;
-import dev.shardlog.cluster.Command.Steer.Turn;
+import dev.shardlog.cluster.OrderCommand.Steer;
+import dev.shardlog.cluster.OrderCommand.Steer.Turn;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.TreeMap;
@@ -26,11 +26,11 @@ class PlansTest {
 
     private void apply(Command command) {
         state = state.apply(new Command.Signed("ann", state.version(), command));
-        state = state.apply(new Command.Clear(state.order().version(), ALL));
+        state = state.apply(new OrderCommand.Clear(state.order().version(), ALL));
     }
 
     private void order(String to, Pacing pacing, Integer... shards) {
-        apply(new Command.Switch(1, state.order().version(), to, List.of(shards), pacing));
+        apply(new OrderCommand.Switch(1, state.order().version(), to, List.of(shards), pacing));
     }
 
     private void steer(long order, Turn turn) {
@@ -51,7 +51,8 @@ class PlansTest {
 
         steer(3, Turn.ROLL_BACK);
         assertThat(targets()).isEqualTo("acaa");
-        assertThatThrownBy(() -> apply(new Command.Switch(9, 3, "b", ALL))).hasMessageContaining("the latest is 4");
+        assertThatThrownBy(() -> apply(new OrderCommand.Switch(9, 3, "b", ALL)))
+                .hasMessageContaining("the latest is 4");
     }
 
     @Test

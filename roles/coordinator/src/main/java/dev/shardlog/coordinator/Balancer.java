@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.runtime.Loop;
@@ -72,15 +73,15 @@ final class Balancer {
             }
         }
         lastSeenDownNs.values().removeIf(downNs -> loop.hasElapsed(downNs, PROBATION));
-        List<Command.Assign.Move> moves = moves(state, writer -> !lastSeenDownNs.containsKey(writer));
-        return moves.isEmpty() ? Optional.empty() : Optional.of(new Command.Assign(moves));
+        List<MemberCommand.Assign.Move> moves = moves(state, writer -> !lastSeenDownNs.containsKey(writer));
+        return moves.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(moves));
     }
 
     /**
      * A move is a takeover, which needs the shard's backend. So a shard in the middle of a switch stays where it is: its
      * present writer may be the only one that can get it out of a dead backend.
      */
-    private static List<Command.Assign.Move> moves(ClusterState state, Predicate<String> trusted) {
+    private static List<MemberCommand.Assign.Move> moves(ClusterState state, Predicate<String> trusted) {
         int[] weights = Heat.weights(state);
         Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
@@ -92,7 +93,7 @@ final class Balancer {
                 owner.take(shard, isMovable(shard));
             }
         }
-        List<Command.Assign.Move> moves = new ArrayList<>();
+        List<MemberCommand.Assign.Move> moves = new ArrayList<>();
         // Hot shards move only to part from each other. The rest then make room around them.
         level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, moves);
         level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, moves);
@@ -104,7 +105,7 @@ final class Balancer {
             Collection<Hand> hands,
             Function<Hand, Deque<Shard>> movable,
             ToLongFunction<Hand> measure,
-            List<Command.Assign.Move> moves) {
+            List<MemberCommand.Assign.Move> moves) {
         Comparator<Hand> order = Comparator.comparingLong(measure).thenComparingLong(hand -> hand.weight);
         while (true) {
             Hand most = hands.stream()
@@ -121,7 +122,8 @@ final class Balancer {
             Shard moved = movable.apply(most).removeLast();
             most.count(moved, -1);
             least.take(moved, false);
-            moves.add(new Command.Assign.Move(moved.number(), moved.chain().epoch(), least.writer));
+            moves.add(
+                    new MemberCommand.Assign.Move(moved.number(), moved.chain().epoch(), least.writer));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Shard;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +20,6 @@ final class Clearance {
                 .toList();
         return due.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new Command.Clear(state.order().version(), due));
+                : Optional.of(new OrderCommand.Clear(state.order().version(), due));
     }
 }

@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Segment;
@@ -24,7 +25,7 @@ final class Departures {
         return state.members().values().stream()
                 .filter(member -> state.isLeaving(member.name()) && !isNeeded(member, state, conditions))
                 .findFirst()
-                .map(member -> new Command.Judge(member.name(), member.incarnation(), Liveness.LOST));
+                .map(member -> new MemberCommand.Judge(member.name(), member.incarnation(), Liveness.LOST));
     }
 
     private boolean isNeeded(Member member, ClusterState state, Map<String, Condition> conditions) {

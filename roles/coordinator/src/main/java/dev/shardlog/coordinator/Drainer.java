@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -48,7 +49,7 @@ final class Drainer {
         return state.backends().values().stream()
                 .filter(spec -> spec.drain() != null && (!state.isInUse(spec.name()) || state.isDesired(spec.name())))
                 .findFirst()
-                .map(spec -> new Command.EndDrain(spec.name(), requireNonNull(spec.drain())));
+                .map(spec -> new CopyCommand.EndDrain(spec.name(), requireNonNull(spec.drain())));
     }
 
     void run() {
@@ -95,9 +96,9 @@ final class Drainer {
                     drain.bytesPerSecond()
                             / Math.min(AT_ONCE, metadata.state().shards().size()));
             loop.when(
-                    metadata.commit(new Command.BeginCopy(id))
+                    metadata.commit(new CopyCommand.BeginCopy(id))
                             .thenCompose(granted -> SegmentCopy.run(loop, backends, segment, id, to, rate))
-                            .thenCompose(copied -> metadata.commit(new Command.AdoptCopy(segment.id(), id, to))),
+                            .thenCompose(copied -> metadata.commit(new CopyCommand.AdoptCopy(segment.id(), id, to))),
                     adopted -> {
                         trouble = "";
                         copying.remove(shard);

@@ -2,7 +2,7 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Command.Steer;
+import dev.shardlog.cluster.OrderCommand.Steer;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Traffic;

@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.runtime.Condition;
@@ -59,7 +60,7 @@ final class ReplicaMover {
         List<String> rest =
                 replicas.stream().filter(name -> !name.equals(surplus)).toList();
         return hasCaughtUp(rest.getLast(), conditions) || surplus.equals(replicas.getLast())
-                ? Optional.of(new Command.Replicate(partition.number(), replicas, rest))
+                ? Optional.of(new MemberCommand.Replicate(partition.number(), replicas, rest))
                 : Optional.empty();
     }
 
@@ -88,7 +89,7 @@ final class ReplicaMover {
                                             !staying.contains(name) || load(name) > load(newcomer.get()) + 1))) {
                 List<String> grown =
                         Stream.concat(replicas.stream(), newcomer.stream()).toList();
-                return Optional.of(new Command.Replicate(partition.number(), replicas, grown));
+                return Optional.of(new MemberCommand.Replicate(partition.number(), replicas, grown));
             }
         }
         return Optional.empty();

@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Shard;
@@ -30,6 +31,6 @@ final class Trimmer {
                             < chain.segments().size())
                     .ifPresent(keep::add);
         }
-        return keep.isEmpty() ? Optional.empty() : Optional.of(new Command.Trim(keep));
+        return keep.isEmpty() ? Optional.empty() : Optional.of(new ChainCommand.Trim(keep));
     }
 }

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
@@ -37,7 +38,7 @@ class PlacementTest {
     void spreadOverEightWriters() {
         for (int writer = 0; writer < 8; writer++) {
             String name = "w" + writer;
-            state = state.apply(new Command.Join(
+            state = state.apply(new MemberCommand.Join(
                     new Member(name, Role.WRITER, "", "", new Address(name, 1), "", 1, Liveness.UP), 0));
         }
         run(1, shard -> 0);

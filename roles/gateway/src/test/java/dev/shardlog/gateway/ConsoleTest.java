@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.runtime.Condition;
 import java.io.File;
 import java.time.Duration;
@@ -130,7 +132,7 @@ class ConsoleTest {
             awaitText("legend", "3 in later waves");
 
             served.change(cluster -> {
-                cluster.apply(new Command.Clear(1, List.of(0)));
+                cluster.apply(new OrderCommand.Clear(1, List.of(0)));
                 cluster.fill(0, 5);
                 cluster.cut(0, "objects");
                 cluster.checkpoint(0);
@@ -154,8 +156,8 @@ class ConsoleTest {
         @Test
         void whatOthersWroteStaysText() {
             served.change(cluster -> {
-                cluster.apply(new Command.Subscribe(MARKUP));
-                cluster.apply(new Command.Signed(MARKUP, 1, new Command.Exclude("objects", true)));
+                cluster.apply(new ConsumerCommand.Subscribe(MARKUP));
+                cluster.apply(new Command.Signed(MARKUP, 1, new OrderCommand.Exclude("objects", true)));
                 cluster.conditions.put("broker-1", new Condition(MARKUP, Map.of()));
             });
             signIn();

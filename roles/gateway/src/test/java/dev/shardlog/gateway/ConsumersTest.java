@@ -3,7 +3,7 @@ package dev.shardlog.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -70,9 +70,9 @@ class ConsumersTest {
     @Test
     void aDelayedCommitDoesNotMoveALaterRegistration() {
         served.change(cluster -> cluster.beforeCommits.add(() -> {
-            cluster.apply(new Command.Unsubscribe(
+            cluster.apply(new ConsumerCommand.Unsubscribe(
                     "audit", cluster.state.consumers().get("audit").generation()));
-            cluster.apply(new Command.Subscribe("audit"));
+            cluster.apply(new ConsumerCommand.Subscribe("audit"));
         }));
         commit("{'0': 5}").isRefusal(404, "no consumer");
         assertThat(audit().positions().values()).containsOnly(0L);
@@ -94,7 +94,7 @@ class ConsumersTest {
     void limitsNamesAndTheirNumber() {
         served.send("PUT", "/_log/consumers/a%20b", "").isRefusal(400, "invalid consumer name");
         served.change(cluster -> IntStream.range(1, ConsumerEndpoints.MAX_CONSUMERS)
-                .forEach(n -> cluster.apply(new Command.Subscribe("c" + n))));
+                .forEach(n -> cluster.apply(new ConsumerCommand.Subscribe("c" + n))));
         served.send("PUT", "/_log/consumers/more", "").isRefusal(400, "the limit");
     }
 }

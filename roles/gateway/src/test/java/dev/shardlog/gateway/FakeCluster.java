@@ -6,9 +6,11 @@ import dev.shardlog.client.AckListener;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
@@ -27,6 +29,7 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -34,7 +37,6 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
-import dev.shardlog.search.IndexerMessages;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -92,8 +94,8 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
                 List.of(new BackendSpec("brokers", Role.BROKER), new BackendSpec("objects", Role.OBJECT_LOG));
         apply(new Command.Create(new Settings("test", SHARDS, 2, 1000, expected), backends, "brokers"));
         expected.forEach(this::join);
-        apply(new Command.Assign(
-                List.of(new Command.Assign.Move(2, 1, "writer-2"), new Command.Assign.Move(3, 1, "writer-2"))));
+        apply(new MemberCommand.Assign(List.of(
+                new MemberCommand.Assign.Move(2, 1, "writer-2"), new MemberCommand.Assign.Move(3, 1, "writer-2"))));
         for (int shard = 0; shard < SHARDS; shard++) {
             logs.put(shard, new ArrayList<>());
             cut(shard, "brokers");
@@ -110,13 +112,13 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         long replaces = known == null ? 0 : known.incarnation();
         String backend = role == Role.BROKER ? "brokers" : role == Role.OBJECT_LOG ? "objects" : "";
         Member member = new Member(name, role, "z", backend, new Address(name, 1), "", replaces + 1, Liveness.UP);
-        apply(new Command.Join(member, replaces));
+        apply(new MemberCommand.Join(member, replaces));
         conditions.put(name, Condition.READY);
     }
 
     void down(String... names) {
         for (String name : names) {
-            apply(new Command.Judge(name, state.members().get(name).incarnation(), Liveness.DOWN));
+            apply(new MemberCommand.Judge(name, state.members().get(name).incarnation(), Liveness.DOWN));
         }
     }
 
@@ -132,11 +134,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         Segment.End end = new Segment.End(last == null ? 0 : last.offsetOf(tail), 77, 1000);
         Link link =
                 new Link(last == null ? null : last.id(), end, Segment.open(id, backend, new Placement(holders), tail));
-        apply(new Command.Extend(List.of(link), List.of()));
+        apply(new ChainCommand.Extend(List.of(link), List.of()));
     }
 
     void checkpoint(int shard) {
-        apply(new Command.Extend(
+        apply(new ChainCommand.Extend(
                 List.of(), List.of(state.shard(shard).chain().open().id())));
     }
 

@@ -8,7 +8,8 @@ import dev.shardlog.client.api.HistoryList;
 import dev.shardlog.client.api.PlanList;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.SwitchOrder;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
@@ -83,7 +84,7 @@ class PlansTest {
         assertThat(status().switching().held()).containsExactly(1, 3);
 
         served.change(cluster -> cluster.beforeCommits.add(
-                () -> cluster.apply(new Command.Steer(1, 0, Command.Steer.Turn.ADVANCE, ""))));
+                () -> cluster.apply(new OrderCommand.Steer(1, 0, OrderCommand.Steer.Turn.ADVANCE, ""))));
         assertThat(served.api.pause(1).join().step())
                 .as("after a race with a wave")
                 .isEqualTo(2);
@@ -145,7 +146,8 @@ class PlansTest {
             cluster.fill(0, 5);
             cluster.cut(0, "brokers");
             cluster.checkpoint(0);
-            List.of("indexer-1", "indexer-2").forEach(name -> cluster.apply(new Command.Pass(name, 0, Map.of(0, 5L))));
+            List.of("indexer-1", "indexer-2")
+                    .forEach(name -> cluster.apply(new ConsumerCommand.Pass(name, 0, Map.of(0, 5L))));
         });
         served.api.commit("keen", Map.of(0, 5L)).join();
         report("broker-1", Map.of("free_bytes", 0L));

@@ -3,7 +3,8 @@ package dev.shardlog.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.LogPage;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -66,9 +67,9 @@ class RecordsTest {
         writeAcrossAJoin();
         served.change(cluster -> {
             for (String indexer : List.of("indexer-1", "indexer-2")) {
-                cluster.apply(new Command.Pass(indexer, 0, Map.of(0, 8L)));
+                cluster.apply(new ConsumerCommand.Pass(indexer, 0, Map.of(0, 8L)));
             }
-            cluster.apply(new Command.Trim(List.of(new SegmentId(0, 1, 1))));
+            cluster.apply(new ChainCommand.Trim(List.of(new SegmentId(0, 1, 1))));
         });
         served.get("/_log/shards/0/records?from=4").isRefusal(410, "cleaned up");
         assertThat(read("").requiredAt("/records/0/position").longValue()).isEqualTo(5);

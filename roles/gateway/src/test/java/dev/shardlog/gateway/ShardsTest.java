@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ShardList.SegmentView;
 import dev.shardlog.client.api.ShardList.ShardView;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
@@ -50,7 +51,7 @@ class ShardsTest {
         assertThat(order("{'to': 'objects', 'shards': '0'}").status()).isEqualTo(202);
         served.change(cluster -> {
             cluster.fill(0, 5);
-            cluster.apply(new Command.Clear(1, List.of(0)));
+            cluster.apply(new OrderCommand.Clear(1, List.of(0)));
             cluster.cut(0, "objects");
         });
         List<SegmentView> segments = List.of(
@@ -70,7 +71,7 @@ class ShardsTest {
     @Test
     void aShardThatIsStillClearedToLeaveHasNotSettled() {
         order("{'to': 'objects'}");
-        served.change(cluster -> cluster.apply(new Command.Clear(1, List.of(0))));
+        served.change(cluster -> cluster.apply(new OrderCommand.Clear(1, List.of(0))));
         order("{'to': 'brokers'}");
         assertThat(shards()).extracting(ShardView::settled).containsExactly(false, true, true, true);
     }
@@ -79,7 +80,7 @@ class ShardsTest {
     void aSilentWriterOrATakeoverHidesOnlyItsOwnTails() {
         served.change(cluster -> {
             cluster.silent.add("writer-2");
-            cluster.apply(new Command.Assign(List.of(new Command.Assign.Move(1, 1, "writer-1"))));
+            cluster.apply(new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(1, 1, "writer-1"))));
         });
         assertThat(shards()).extracting(ShardView::tail).containsExactly(0L, null, null, null);
     }
@@ -110,8 +111,8 @@ class ShardsTest {
 
     @Test
     void onlyAnOrderWithNoConditionIsRetriedAfterARace() {
-        Consumer<FakeCluster> race = cluster -> cluster.beforeCommits.add(
-                () -> cluster.apply(new Command.Switch(9, cluster.state.order().version(), "objects", List.of(3))));
+        Consumer<FakeCluster> race = cluster -> cluster.beforeCommits.add(() ->
+                cluster.apply(new OrderCommand.Switch(9, cluster.state.order().version(), "objects", List.of(3))));
         served.change(race);
         order("{'to': 'objects', 'shards': '0', 'if_version': 0}").isRefusal(409, "the latest is 1");
         served.change(race);
@@ -145,7 +146,7 @@ class ShardsTest {
         served.change(cluster -> cluster.silent.clear());
         order("{'to': 'objects'}").isRefusal(409, "writer-2 cannot use backend 'objects'");
         assertThat(order("{'to': 'objects', 'force': true}").status()).isEqualTo(202);
-        served.change(cluster -> cluster.apply(new Command.Clear(1, List.of(0, 1, 2, 3))));
+        served.change(cluster -> cluster.apply(new OrderCommand.Clear(1, List.of(0, 1, 2, 3))));
         assertThat(order("{'to': 'brokers', 'shards': '0'}").status())
                 .as("a back-out")
                 .isEqualTo(202);

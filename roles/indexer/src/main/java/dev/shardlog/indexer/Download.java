@@ -1,8 +1,8 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.indexer.files.CheckedFolder;
-import dev.shardlog.indexer.store.IndexFiles;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;

@@ -1,6 +1,6 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;

@@ -3,13 +3,13 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.indexer.files.CheckedFolder;
-import dev.shardlog.indexer.store.IndexFiles;
-import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.search.Partition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.files.DeferringFolder;
-import dev.shardlog.indexer.files.DiskFolder;
+import dev.shardlog.index.files.DeferringFolder;
+import dev.shardlog.index.files.DiskFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.lucene.index.MergeScheduler;

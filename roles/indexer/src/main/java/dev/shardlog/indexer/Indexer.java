@@ -2,11 +2,16 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
-import dev.shardlog.indexer.files.PageCache;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.index.files.PageCache;
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.Outcome;
+import dev.shardlog.query.Partition;
+import dev.shardlog.query.model.Search;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -14,11 +19,6 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
-import dev.shardlog.search.IndexerMessages;
-import dev.shardlog.search.Outcome;
-import dev.shardlog.search.Partition;
-import dev.shardlog.search.mapping.Mappings;
-import dev.shardlog.search.query.Search;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -194,7 +194,7 @@ public final class Indexer {
             passing = true;
             around.loop()
                     .detach(around.metadata()
-                            .commit(new Command.Pass(around.name(), 0, covered))
+                            .commit(new ConsumerCommand.Pass(around.name(), 0, covered))
                             .whenComplete((next, error) -> passing = false));
         }
     }

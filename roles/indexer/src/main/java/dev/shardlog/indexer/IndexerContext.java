@@ -2,10 +2,10 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.indexer.files.PageCache;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.index.files.PageCache;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.mapping.Mappings;
 
 /**
  * What the parts of one indexer share.

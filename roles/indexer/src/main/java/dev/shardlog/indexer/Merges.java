@@ -1,6 +1,6 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.files.PageCache;
+import dev.shardlog.index.files.PageCache;
 import java.io.IOException;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.MergePolicy;

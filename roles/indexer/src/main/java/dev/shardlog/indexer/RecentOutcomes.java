@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.query.Outcome;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.search.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,11 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.Outcome;
+import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -9,10 +13,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
-import dev.shardlog.search.IndexerMessages;
-import dev.shardlog.search.Outcome;
-import dev.shardlog.search.Partition;
-import dev.shardlog.search.mapping.Field;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

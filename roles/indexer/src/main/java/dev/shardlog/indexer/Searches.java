@@ -1,13 +1,13 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.query.Finder;
-import dev.shardlog.indexer.query.SegmentWorkers;
-import dev.shardlog.indexer.query.Translator;
-import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.index.search.Finder;
+import dev.shardlog.index.search.SegmentWorkers;
+import dev.shardlog.index.search.Translator;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.IndexerMessages;
-import dev.shardlog.search.query.Search;
-import dev.shardlog.search.query.Statistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.indexer.store.IndexFiles;
+import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;

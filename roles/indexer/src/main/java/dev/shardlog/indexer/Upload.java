@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.store.IndexFiles;
-import dev.shardlog.indexer.store.IndexStore;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Done;
 import java.io.IOException;
 import java.time.Duration;

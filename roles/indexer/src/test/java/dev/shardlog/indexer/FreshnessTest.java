@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.SearchParameters;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
-import dev.shardlog.search.JsonReply;
-import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;

@@ -3,8 +3,8 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.mapping.Mapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

@@ -6,21 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.Document;
+import dev.shardlog.query.IndexClient;
+import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.SearchClient;
+import dev.shardlog.query.SearchParameters;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
-import dev.shardlog.search.Document;
-import dev.shardlog.search.IndexClient;
-import dev.shardlog.search.JsonReply;
-import dev.shardlog.search.SearchClient;
-import dev.shardlog.search.SearchParameters;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
@@ -97,7 +98,7 @@ final class Rig {
         conditions.put(name, Condition.STARTING);
         Member before = state.members().get(name);
         long replaces = before == null ? 0 : before.incarnation();
-        commit(new Command.Join(
+        commit(new MemberCommand.Join(
                 new Member(name, Role.INDEXER, "", "", node.address(), "", replaces + 1, Liveness.UP), replaces));
         Presence presence = new Presence() {
             @Override

@@ -3,7 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.SearchParameters;
+import dev.shardlog.query.SearchParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

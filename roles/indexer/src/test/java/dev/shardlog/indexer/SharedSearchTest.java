@@ -2,11 +2,11 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.indexer.query.Finder;
-import dev.shardlog.indexer.query.SegmentWorkers;
+import dev.shardlog.index.search.Finder;
+import dev.shardlog.index.search.SegmentWorkers;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.IndexerMessages;
-import dev.shardlog.search.query.Search;
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.model.Search;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.search.Partition;
+import dev.shardlog.query.Partition;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;

@@ -3,9 +3,10 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Wire;
-import dev.shardlog.search.Partition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -63,7 +64,7 @@ class StoredFormatTest {
         WRITES.forEach(rig::append);
         rig.bucket.objects().putAll(fixture.objects());
         rig.commit(new Command.Put(Map.of(), fixture.values(), List.of()));
-        rig.commit(new Command.Pass("indexer-1", 0, Map.of(0, (long) WRITES.size())));
+        rig.commit(new ConsumerCommand.Pass("indexer-1", 0, Map.of(0, (long) WRITES.size())));
         return rig;
     }
 

@@ -1,7 +1,7 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataProtocol.Knock;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
@@ -191,7 +191,7 @@ final class FailureDetector {
         if (!watch.judging) {
             watch.judging = true;
             loop.detach(consensus
-                    .commit(new Command.Judge(member.name(), member.incarnation(), verdict))
+                    .commit(new MemberCommand.Judge(member.name(), member.incarnation(), verdict))
                     .whenComplete((applied, error) -> watch.judging = false));
         }
     }

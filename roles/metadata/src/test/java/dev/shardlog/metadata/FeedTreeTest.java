@@ -3,8 +3,8 @@ package dev.shardlog.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
@@ -80,7 +80,7 @@ final class FeedTreeTest {
         long startNs = rig.world.nowNs();
         List<CompletableFuture<ClusterState>> done = new ArrayList<>();
         for (MetadataClient client : clients) {
-            done.add(client.commit(new Command.Fence(++fences)).thenCompose(committed -> client.sync()));
+            done.add(client.commit(new MemberCommand.Fence(++fences)).thenCompose(committed -> client.sync()));
         }
         rig.world.await(Futures.all(done));
         rig.world.runUntil(Duration.ofSeconds(1), "every node to have every command", this::allHaveAll);
@@ -139,7 +139,7 @@ final class FeedTreeTest {
         for (int round = 0; round < 200; round++) {
             long version = rig.world
                     .await(clients.get(round % 41)
-                            .commit(new Command.Fence(++fences))
+                            .commit(new MemberCommand.Fence(++fences))
                             .exceptionally(lost -> ClusterState.UNCREATED))
                     .version();
             List<CompletableFuture<Long>> reads = IntStream.of(3, 20, 39, 40)

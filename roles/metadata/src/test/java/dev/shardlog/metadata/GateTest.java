@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.SimDisk;
@@ -155,7 +156,7 @@ final class GateTest {
         rig.nodes[deposed].resume();
         cutOffNode.resume();
         CompletableFuture<ClusterState> read = cutOff.sync();
-        CompletableFuture<ClusterState> write = cutOff.commit(new Command.Fence(99));
+        CompletableFuture<ClusterState> write = cutOff.commit(new MemberCommand.Fence(99));
         rig.runMillis(200);
         assertThat(rig.members[deposed].leads())
                 .as("it still believes that it leads")
@@ -203,9 +204,9 @@ final class GateTest {
     void aSwitchOrderSurvivesPowerLossEverywhereAndOneLostDisk(int wiped) {
         Rig rig = Rig.running(9, 3);
         MetadataClient client = rig.client();
-        rig.world.await(client.commit(new Command.Switch(7, 0, "objects", List.of(0, 1, 2, 3))));
+        rig.world.await(client.commit(new OrderCommand.Switch(7, 0, "objects", List.of(0, 1, 2, 3))));
         Wires.Rule behind = rig.world.wires().isolate("m" + rig.follower(1));
-        ClusterState acknowledged = rig.world.await(client.commit(new Command.Clear(1, List.of(0, 1))));
+        ClusterState acknowledged = rig.world.await(client.commit(new OrderCommand.Clear(1, List.of(0, 1))));
         rig.all().forEach(rig::losePower);
         assertThat(behind.hits()).isPositive();
         behind.lift();

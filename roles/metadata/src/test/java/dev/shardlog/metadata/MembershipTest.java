@@ -3,8 +3,8 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
@@ -171,7 +171,7 @@ final class MembershipTest {
         nodes.getFirst().kill();
         List<Membership> runs = List.of(start(0), writers.get(1), writers.get(2));
         writers.get(1).renew();
-        rig.world.await(observer.commit(new Command.Judge("w2", before.get(2), Liveness.LOST)));
+        rig.world.await(observer.commit(new MemberCommand.Judge("w2", before.get(2), Liveness.LOST)));
         rig.runMillis(500);
 
         for (int number = 0; number < 3; number++) {
@@ -186,7 +186,7 @@ final class MembershipTest {
     void aNodeTakesItsNameBackFromAnotherRun() {
         warmUp();
         long displaced = listed(0).incarnation();
-        rig.world.await(observer.commit(new Command.Join(listed(0).with(42, Liveness.UP), displaced)));
+        rig.world.await(observer.commit(new MemberCommand.Join(listed(0).with(42, Liveness.UP), displaced)));
         rig.runMillis(500);
         assertThat(listed(0).incarnation())
                 .isEqualTo(writers.getFirst().incarnation())

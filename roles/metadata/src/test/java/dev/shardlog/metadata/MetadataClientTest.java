@@ -3,13 +3,17 @@ package dev.shardlog.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
@@ -96,7 +100,7 @@ final class MetadataClientTest {
         follower.resume();
 
         rig.nodes[rig.leader()].pause();
-        assertThat(millisFor(() -> client.commit(new Command.Fence(1)))).isLessThan(1200);
+        assertThat(millisFor(() -> client.commit(new MemberCommand.Fence(1)))).isLessThan(1200);
         assertThat(millisFor(client::sync)).isLessThan(5);
     }
 
@@ -120,7 +124,7 @@ final class MetadataClientTest {
         rig.write(client, 0, 1);
         Wires.Rule lost = wires.drop(message -> message.request() instanceof RaftCall);
         rig.world.after(Duration.ofMillis(5), lost::lift);
-        assertThat(millisFor(() -> client.commit(new Command.Fence(1)))).isBetween(50L, 200L);
+        assertThat(millisFor(() -> client.commit(new MemberCommand.Fence(1)))).isBetween(50L, 200L);
         assertThat(lost.hits()).isPositive();
     }
 
@@ -180,14 +184,14 @@ final class MetadataClientTest {
     @Test
     void aCommandThatThrowsIsRefusedByEveryMember() {
         wires.skipEncoding();
-        Command broken = new Command.Pass("reader", 2, new HashMap<>() {
+        Command broken = new ConsumerCommand.Pass("reader", 2, new HashMap<>() {
             @Override
             public Long getOrDefault(Object shard, Long absent) {
                 throw new ArithmeticException("a bug");
             }
         });
         assertThat(rig.world
-                        .await(client.commit(new Command.Subscribe("reader")))
+                        .await(client.commit(new ConsumerCommand.Subscribe("reader")))
                         .version())
                 .isEqualTo(2);
         assertThatThrownBy(() -> rig.world.await(client.commit(broken)))
@@ -229,7 +233,7 @@ final class MetadataClientTest {
         assertThat(client.reachable()).isTrue();
         rig.nodes[rig.follower(1)].kill();
         rig.nodes[rig.follower(2)].kill();
-        List<CompletableFuture<ClusterState>> calls = List.of(client.sync(), client.commit(new Command.Fence(1)));
+        List<CompletableFuture<ClusterState>> calls = List.of(client.sync(), client.commit(new MemberCommand.Fence(1)));
         rig.runMillis(2200);
         assertThat(calls).allMatch(call -> Failure.of(call.exceptionNow()).isTransient());
         rig.runMillis(2000);
@@ -241,8 +245,8 @@ final class MetadataClientTest {
     void aLinkWhoseReplyIsLostIsMadeOnce() {
         Segment first = Segment.open(new SegmentId(0, 0, 0), "brokers", new Placement(List.of()), 0);
         Wires.Rule lost = wires.drop(message -> message.request() instanceof CommitCommand && message.answer());
-        CompletableFuture<ClusterState> linked =
-                client.commit(new Command.Extend(List.of(new Link(null, new Segment.End(0, 0, 0), first)), List.of()));
+        CompletableFuture<ClusterState> linked = client.commit(
+                new ChainCommand.Extend(List.of(new Link(null, new Segment.End(0, 0, 0), first)), List.of()));
         rig.world.runUntil(
                 Duration.ofSeconds(2),
                 "a resend to be applied",
@@ -256,9 +260,10 @@ final class MetadataClientTest {
     void anOrderThatWakesAfterTheOperatorBackedOutIsRefused() {
         Wires.Rule asleep =
                 wires.hold(message -> message.from().equals("node") && message.request() instanceof CommitCommand);
-        assertThatThrownBy(() -> rig.world.await(client.commit(new Command.Switch(1, 0, "objects", List.of(0)))))
+        assertThatThrownBy(() -> rig.world.await(client.commit(new OrderCommand.Switch(1, 0, "objects", List.of(0)))))
                 .hasMessageContaining("did not answer");
-        ClusterState backedOut = rig.world.await(rig.client().commit(new Command.Switch(2, 0, "brokers", List.of(0))));
+        ClusterState backedOut =
+                rig.world.await(rig.client().commit(new OrderCommand.Switch(2, 0, "brokers", List.of(0))));
 
         assertThat(asleep.hits()).isGreaterThanOrEqualTo(3);
         asleep.lift();

@@ -3,7 +3,7 @@ package dev.shardlog.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
@@ -93,7 +93,7 @@ final class RandomFaultsTest {
             stopped = true;
             rig.runMillis(3000);
             rig.settle();
-            ClusterState last = rig.world.await(rig.client().commit(new Command.Fence(-1)));
+            ClusterState last = rig.world.await(rig.client().commit(new MemberCommand.Fence(-1)));
             assertThat(last.fences().containsAll(acknowledged))
                     .as("every acknowledged write is there")
                     .isTrue();
@@ -113,7 +113,7 @@ final class RandomFaultsTest {
             long write = nextWrite++;
             boolean writes = random.nextBoolean();
             node.when(
-                    writes ? client.commit(new Command.Fence(write)) : client.sync(),
+                    writes ? client.commit(new MemberCommand.Fence(write)) : client.sync(),
                     state -> {
                         assertThat(state.version())
                                 .as("no answer is older than what was seen before the call")

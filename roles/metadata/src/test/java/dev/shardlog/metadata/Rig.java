@@ -2,6 +2,7 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
@@ -124,7 +125,7 @@ final class Rig {
 
     /** Commits the fences {@code from} to {@code to} exclusive, which serve as writes that are easy to count. */
     void write(MetadataClient client, long from, long to) {
-        LongStream.range(from, to).forEach(fence -> world.await(client.commit(new Command.Fence(fence))));
+        LongStream.range(from, to).forEach(fence -> world.await(client.commit(new MemberCommand.Fence(fence))));
     }
 
     /** How many writes a new client finds. */

@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -18,7 +18,7 @@ final class SlowDiskTest {
     @Test
     void membersWhoseFsyncOutlastsAnElectionStillElectAndCommit(@TempDir Path folder) throws IOException {
         try (RealMembers cluster = new RealMembers(folder, disk -> slow(Disk.class, disk))) {
-            assertThat(cluster.await(() -> cluster.client.commit(new Command.Fence(7)))
+            assertThat(cluster.await(() -> cluster.client.commit(new MemberCommand.Fence(7)))
                             .fences())
                     .containsExactly(7L);
         }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.StoreFormat.Contents;
 import dev.shardlog.runtime.Bytes;
@@ -51,7 +51,7 @@ final class StoreFormatTest {
                     new Change.Append(List.of(new Entry(
                             last + 1,
                             image.term(),
-                            random.nextBoolean() ? null : new Command.Fence(random.nextLong()))));
+                            random.nextBoolean() ? null : new MemberCommand.Fence(random.nextLong()))));
             };
         }
 

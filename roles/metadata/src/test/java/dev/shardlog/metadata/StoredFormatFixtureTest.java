@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Chain;
@@ -49,32 +54,32 @@ final class StoredFormatFixtureTest {
     private static final Placement THERE = new Placement(List.of(new Placement.Holder("b2", 12)));
 
     private static final List<Command> HISTORY = List.of(
-            new Command.Join(member("w1", Role.WRITER, ""), 0),
-            new Command.Join(member("b1", Role.BROKER, "east"), 0),
-            new Command.Join(member("b2", Role.BROKER, "west"), 0),
-            new Command.Subscribe("late"),
-            new Command.Subscribe("gone"),
-            new Command.Unsubscribe("gone", 6),
+            new MemberCommand.Join(member("w1", Role.WRITER, ""), 0),
+            new MemberCommand.Join(member("b1", Role.BROKER, "east"), 0),
+            new MemberCommand.Join(member("b2", Role.BROKER, "west"), 0),
+            new ConsumerCommand.Subscribe("late"),
+            new ConsumerCommand.Subscribe("gone"),
+            new ConsumerCommand.Unsubscribe("gone", 6),
             link(null, 0, Segment.open(FIRST, "brokers", HERE, 0)),
             link(FIRST, FAR + 1, Segment.open(SECOND, "west", HERE, FAR)),
             link(SECOND, 3, Segment.open(THIRD, "objects", HERE, FAR + 2)),
-            new Command.Extend(List.of(), List.of(THIRD)),
-            new Command.Pass("late", 5, Map.of(0, FAR)),
-            new Command.Trim(List.of(THIRD)),
-            new Command.StartDrain("west", "east", 100),
-            new Command.BeginCopy(COPY),
-            new Command.AdoptCopy(SECOND, COPY, new Destination("east", HERE)),
-            new Command.Relocate(COPY, HERE, THERE),
-            new Command.EndDrain("west", new BackendSpec.Drain("east", 100, 14)),
-            new Command.StartDrain("east", "objects", 200),
-            new Command.Dismiss("b2"),
-            new Command.Switch(3, 0, "objects", List.of(0, 1)),
-            new Command.Clear(1, List.of(0)),
-            new Command.Exclude("brokers", true),
-            new Command.Assign(List.of(new Command.Assign.Move(1, 1, "w1"))),
-            new Command.Replicate(2, List.of(), List.of("i1")),
-            new Command.Judge("w1", 5, Liveness.DOWN),
-            new Command.Fence(9),
+            new ChainCommand.Extend(List.of(), List.of(THIRD)),
+            new ConsumerCommand.Pass("late", 5, Map.of(0, FAR)),
+            new ChainCommand.Trim(List.of(THIRD)),
+            new CopyCommand.StartDrain("west", "east", 100),
+            new CopyCommand.BeginCopy(COPY),
+            new CopyCommand.AdoptCopy(SECOND, COPY, new Destination("east", HERE)),
+            new ChainCommand.Relocate(COPY, HERE, THERE),
+            new CopyCommand.EndDrain("west", new BackendSpec.Drain("east", 100, 14)),
+            new CopyCommand.StartDrain("east", "objects", 200),
+            new MemberCommand.Dismiss("b2"),
+            new OrderCommand.Switch(3, 0, "objects", List.of(0, 1)),
+            new OrderCommand.Clear(1, List.of(0)),
+            new OrderCommand.Exclude("brokers", true),
+            new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(1, 1, "w1"))),
+            new MemberCommand.Replicate(2, List.of(), List.of("i1")),
+            new MemberCommand.Judge("w1", 5, Liveness.DOWN),
+            new MemberCommand.Fence(9),
             new Command.Put(Map.of("k", 0L), Map.of("k", new byte[] {1}), List.of()),
             new Command.Put(Map.of(), Map.of("l", new byte[] {2}), List.of("k")));
 
@@ -83,7 +88,7 @@ final class StoredFormatFixtureTest {
     }
 
     private static Command link(SegmentId last, long length, Segment next) {
-        return new Command.Extend(List.of(new Link(last, new Segment.End(length, 9, 9), next)), List.of());
+        return new ChainCommand.Extend(List.of(new Link(last, new Segment.End(length, 9, 9), next)), List.of());
     }
 
     @ParameterizedTest
@@ -152,7 +157,7 @@ final class StoredFormatFixtureTest {
         node.kill();
         rig.start(0, node.disk());
         for (int padding = 0; padding < PADDING; padding++) {
-            rig.world.await(client.commit(new Command.Fence(9)));
+            rig.world.await(client.commit(new MemberCommand.Fence(9)));
         }
         save(node.disk(), Path.of(arguments[0], "format-1.snapshot.log"));
     }

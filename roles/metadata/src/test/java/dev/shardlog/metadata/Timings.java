@@ -1,6 +1,6 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.runtime.Done;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +17,7 @@ final class Timings {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         try (RealMembers cluster = new RealMembers(Path.of(arguments[0]), disk -> disk)) {
-            Runnable commit = () -> cluster.await(() -> cluster.client.commit(new Command.Fence(1)));
+            Runnable commit = () -> cluster.await(() -> cluster.client.commit(new MemberCommand.Fence(1)));
             Runnable sync = () -> cluster.await(cluster.client::sync);
             for (String pass : List.of("cold", "warm")) {
                 print("commit, " + pass, LongStream.generate(() -> time(commit)).limit(5000));

@@ -1,6 +1,6 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.ShardLog;
@@ -31,7 +31,7 @@ final class Linker {
 
     private final Set<SegmentId> recording = new HashSet<>();
     /** The newest commit, while the next has to wait for it. */
-    private Command.@Nullable Extend awaited;
+    private ChainCommand.@Nullable Extend awaited;
 
     Linker(Loop loop, Metadata metadata, OwnedShards shards) {
         this.loop = loop;
@@ -64,7 +64,7 @@ final class Linker {
         if (links.isEmpty() && checkpointed.isEmpty()) {
             return;
         }
-        Command.Extend extend = new Command.Extend(links, checkpointed);
+        ChainCommand.Extend extend = new ChainCommand.Extend(links, checkpointed);
         awaited = extend;
         loop.schedule(PATIENCE, () -> stopAwaiting(extend));
         loop.when(
@@ -73,14 +73,14 @@ final class Linker {
                 unknown -> loop.schedule(RETRY_PAUSE, () -> ended(extend)));
     }
 
-    private void ended(Command.Extend extend) {
+    private void ended(ChainCommand.Extend extend) {
         extend.links().forEach(link -> linking.remove(link.next().id()));
         extend.checkpointed().forEach(recording::remove);
         stopAwaiting(extend);
         request();
     }
 
-    private void stopAwaiting(Command.Extend extend) {
+    private void stopAwaiting(ChainCommand.Extend extend) {
         if (extend.equals(awaited)) {
             awaited = null;
             request();

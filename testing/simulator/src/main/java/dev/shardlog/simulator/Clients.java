@@ -8,6 +8,8 @@ import dev.shardlog.client.RouteWatcher;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.protocol.Ack;
@@ -156,7 +158,7 @@ public final class Clients {
 
     /** Registers a consumer, which reads nothing until it is told to. */
     public SimConsumer consumer(String name, boolean labelled) {
-        ClusterState state = world.await(commit(new Command.Subscribe(name)));
+        ClusterState state = world.await(commit(new ConsumerCommand.Subscribe(name)));
         SimCluster.Running process = cluster.attach(name);
         return new SimConsumer(
                 process,
@@ -172,14 +174,14 @@ public final class Clients {
     }
 
     public CompletableFuture<ClusterState> order(String backend, List<Integer> shards, Pacing pacing) {
-        return commit(new Command.Switch(
+        return commit(new OrderCommand.Switch(
                 world.random().nextLong(), cluster.state().order().version(), backend, shards, pacing));
     }
 
     /** Changes a plan, unless something else changes it first. */
-    public CompletableFuture<ClusterState> steer(Plan plan, Command.Steer.Turn turn) {
+    public CompletableFuture<ClusterState> steer(Plan plan, OrderCommand.Steer.Turn turn) {
         return commit(new Command.Signed(
-                "operator", operator.node().wallMicros(), new Command.Steer(plan.order(), plan.step(), turn, "")));
+                "operator", operator.node().wallMicros(), new OrderCommand.Steer(plan.order(), plan.step(), turn, "")));
     }
 
     public CompletableFuture<ClusterState> commit(Command command) {

@@ -1,7 +1,11 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
@@ -125,8 +129,8 @@ public final class Nemesis {
     private void steerPlan() {
         if (!cluster.state().plans().isEmpty()) {
             Plan plan = pick(cluster.state().plans());
-            Command.Steer.Turn turn =
-                    pick(List.of(Command.Steer.Turn.PAUSE, Command.Steer.Turn.RESUME, Command.Steer.Turn.ROLL_BACK));
+            OrderCommand.Steer.Turn turn = pick(List.of(
+                    OrderCommand.Steer.Turn.PAUSE, OrderCommand.Steer.Turn.RESUME, OrderCommand.Steer.Turn.ROLL_BACK));
             tell(turn + " order " + plan.order());
             cluster.node("operator").detach(clients.steer(plan, turn));
         }
@@ -140,7 +144,7 @@ public final class Nemesis {
                         () -> cluster.state().plans().stream()
                                 .filter(plan -> plan.phase() == Plan.Phase.PAUSED)
                                 .forEach(plan -> cluster.node("operator")
-                                        .detach(clients.steer(plan, Command.Steer.Turn.RESUME))));
+                                        .detach(clients.steer(plan, OrderCommand.Steer.Turn.RESUME))));
     }
 
     private void crash() {
@@ -223,12 +227,12 @@ public final class Nemesis {
                                         && message.request() instanceof MetadataProtocol.FollowCommands)
                         : message.request() instanceof Routes.Lookup
                                 && message.from().equals("producer-0"));
-        List<Command.Assign.Move> moves = cluster.state().shards().stream()
+        List<MemberCommand.Assign.Move> moves = cluster.state().shards().stream()
                 .filter(shard -> shard.owner().equals(victim))
-                .map(shard -> new Command.Assign.Move(
+                .map(shard -> new MemberCommand.Assign.Move(
                         shard.number(), shard.chain().epoch(), pick(cluster.names(Role.WRITER))))
                 .toList();
-        commit(new Command.Assign(moves));
+        commit(new MemberCommand.Assign(moves));
         until("depose " + victim + " unheard", rule::lift);
     }
 
@@ -240,7 +244,7 @@ public final class Nemesis {
         cluster.node("operator")
                 .detach(clients.order(to, clients.allShards())
                         .thenCompose(ordered -> cluster.node("operator").sleep(Duration.ofMillis(100)))
-                        .thenCompose(cleared -> clients.commit(new Command.StartDrain(from, to, 1 << 20))));
+                        .thenCompose(cleared -> clients.commit(new CopyCommand.StartDrain(from, to, 1 << 20))));
     }
 
     /** Adds a node, and dismisses another of its kind. Letting a broker go uses up the allowance of one disk. */
@@ -250,7 +254,7 @@ public final class Nemesis {
             String old = pick(cluster.names(role));
             String added = cluster.add(
                     role, role == Role.BROKER ? SimCluster.BROKERS : role == Role.OBJECT_LOG ? SimCluster.OBJECTS : "");
-            until("add " + added + ", then dismiss " + old, () -> commit(new Command.Dismiss(old)));
+            until("add " + added + ", then dismiss " + old, () -> commit(new MemberCommand.Dismiss(old)));
         }
     }
 
@@ -271,7 +275,8 @@ public final class Nemesis {
 
     /** Whether a request commits a change to the chains. */
     public static boolean isLink(Request<?> request) {
-        return request instanceof MetadataProtocol.CommitCommand commit && commit.command() instanceof Command.Extend;
+        return request instanceof MetadataProtocol.CommitCommand commit
+                && commit.command() instanceof ChainCommand.Extend;
     }
 
     /** A writer's clock stays within the producers' idle limit, past which expiring them is allowed. */

@@ -2,7 +2,7 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.testkit.SimNode;
@@ -48,7 +48,7 @@ public final class SimConsumer {
         node.every(
                 Duration.ofMillis(700),
                 () -> node.detach(process.metadata()
-                        .commit(new Command.Pass(node.name(), generation, new TreeMap<>(positions)))));
+                        .commit(new ConsumerCommand.Pass(node.name(), generation, new TreeMap<>(positions)))));
         return this;
     }
 

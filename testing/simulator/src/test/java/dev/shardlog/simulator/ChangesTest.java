@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
@@ -45,7 +47,7 @@ class ChangesTest {
     }
 
     private static void dismiss(Scene scene, String name) {
-        scene.world.await(scene.clients.commit(new Command.Dismiss(name)));
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss(name)));
         scene.until(name + " has left", () -> scene.cluster.state().hasLeft(name));
         scene.cluster.turnOffRemoved();
     }
@@ -73,7 +75,7 @@ class ChangesTest {
     void aDrainedBackendCanBeTurnedOffAndALaggardStillReadsEverything(String from) {
         Scene scene = loaded(from);
         String to = from.equals(BROKERS) ? OBJECTS : BROKERS;
-        Command drain = new Command.StartDrain(from, to, 20_000);
+        Command drain = new CopyCommand.StartDrain(from, to, 20_000);
         assertThatThrownBy(() -> scene.world.await(scene.clients.commit(drain)))
                 .hasMessageContaining("switch them first");
         scene.switchTo(to);
@@ -101,8 +103,8 @@ class ChangesTest {
         scene.clients.pipeline(Duration.ofMillis(10), ProducerOptions.DEFAULT);
         scene.runMillis(15_000);
         scene.switchTo(OBJECTS);
-        scene.world.await(scene.clients.commit(new Command.StartDrain(BROKERS, OBJECTS, 20_000)));
-        Wires.Rule adopting = scene.world.wires().hold(commitOf("coordinator-2", Command.AdoptCopy.class));
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 20_000)));
+        Wires.Rule adopting = scene.world.wires().hold(commitOf("coordinator-2", CopyCommand.AdoptCopy.class));
         Wires.Rule away = scene.world.wires().isolate("coordinator-1");
         scene.until("the second coordinator has made a copy", () -> adopting.hits() > 0);
         away.lift();
@@ -112,7 +114,7 @@ class ChangesTest {
                 () -> second.state().members().get("coordinator-1").up());
         assertThat(scene.cluster.state().isInUse(BROKERS)).isTrue();
 
-        Wires.Rule beginning = scene.world.wires().hold(commitOf("coordinator-2", Command.BeginCopy.class));
+        Wires.Rule beginning = scene.world.wires().hold(commitOf("coordinator-2", CopyCommand.BeginCopy.class));
         adopting.lift();
         scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
         assertThat(beginning.hits()).isZero();
@@ -156,7 +158,7 @@ class ChangesTest {
     @Test
     void aBrokerThatIsBeingRemovedIsNotGivenUpForPausingWhileItsPeersNeedIt() {
         Scene scene = withFiveBrokersAndTheSecondDown();
-        scene.world.await(scene.clients.commit(new Command.Dismiss("broker-1")));
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss("broker-1")));
         scene.until(
                 "no open segment is on it",
                 () -> IntStream.range(0, scene.cluster.state().shards().size())
@@ -178,7 +180,7 @@ class ChangesTest {
     void aPeerThatWasDeclaredLostHoldsUpNoRemoval() {
         Scene scene = withFiveBrokersAndTheSecondDown();
         long run = scene.cluster.state().members().get("broker-2").incarnation();
-        scene.world.await(scene.clients.commit(new Command.Judge("broker-2", run, Liveness.LOST)));
+        scene.world.await(scene.clients.commit(new MemberCommand.Judge("broker-2", run, Liveness.LOST)));
 
         dismiss(scene, "broker-1");
         dismiss(scene, "broker-2");
@@ -203,7 +205,7 @@ class ChangesTest {
         assertThat(missed.hits()).isPositive();
         // So that its word that it is whole dates from before the segment's end.
         Wires.Rule deaf = scene.world.wires().drop(message -> message.to().equals(behind));
-        scene.world.await(scene.clients.commit(new Command.Dismiss(leaver)));
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss(leaver)));
         scene.until("the segment has ended", () -> !scene.open(0).placement().names(leaver));
         scene.runMillis(600);
         assertThat(scene.cluster.condition(behind).ready()).isTrue();

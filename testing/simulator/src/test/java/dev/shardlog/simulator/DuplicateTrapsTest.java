@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.Router;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
@@ -61,8 +61,8 @@ class DuplicateTrapsTest {
 
         String loser = old.equals("writer-1") ? "writer-2" : "writer-1";
         Wires.Rule losingLink = scene.holdLinksOf(loser);
-        scene.world.await(scene.clients.commit(new Command.Assign(
-                List.of(new Command.Assign.Move(0, scene.shard(0).chain().epoch(), loser)))));
+        scene.world.await(scene.clients.commit(new MemberCommand.Assign(
+                List.of(new MemberCommand.Assign.Move(0, scene.shard(0).chain().epoch(), loser)))));
         assertThat(scene.world.await(joined).verdict(0)).isEqualTo(Append.Verdict.MOVED);
         scene.until("the loser has found a tail", () -> losingLink.hits() > 0);
         CompletableFuture<Append.Answers> early = call.sendTo(loser);

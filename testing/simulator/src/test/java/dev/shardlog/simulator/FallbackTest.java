@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.broker.AppendBlocks;
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Preflight;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
@@ -112,7 +112,7 @@ class FallbackTest {
     @Test
     void anExcludedBackendIsNotFallenBackTo() {
         Scene scene = new Scene(1, OBJECTS);
-        scene.world.await(scene.clients.commit(new Command.Exclude(BROKERS, true)));
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(BROKERS, true)));
         Runnable restore = silence(scene, OBJECTS);
         CompletableFuture<Ack> write = scene.call(0).send();
         scene.runMillis(6000);

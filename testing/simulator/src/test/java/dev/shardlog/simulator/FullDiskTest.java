@@ -4,8 +4,8 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Holdback;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
@@ -48,7 +48,7 @@ class FullDiskTest {
     @ValueSource(booleans = {true, false})
     @Tag("trap-37")
     void aStalledConsumerIsNamedAndAllRecoversWhenItResumes(boolean mayFallBack) {
-        scene.world.await(scene.clients.commit(new Command.Exclude(OBJECTS, !mayFallBack)));
+        scene.world.await(scene.clients.commit(new OrderCommand.Exclude(OBJECTS, !mayFallBack)));
         scene.allowCleanup();
         SimConsumer stalled = scene.clients.consumer("stalled", true);
         brokers.forEach(name -> scene.cluster.node(name).disk().setCapacity(CAPACITY_BYTES));

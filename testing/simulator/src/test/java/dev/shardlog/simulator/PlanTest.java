@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Command.Steer.Turn;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand.Steer.Turn;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Plan.Phase;

@@ -5,7 +5,8 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.SealSegment;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.log.Link;
 import dev.shardlog.loglet.SegmentId;
@@ -149,13 +150,13 @@ class RivalOwnersTest {
         return wires.hold(message -> !message.answer()
                 && message.from().equals(writer)
                 && message.request() instanceof MetadataProtocol.CommitCommand commit
-                && commit.command() instanceof Command.Extend extend
+                && commit.command() instanceof ChainCommand.Extend extend
                 && heldLinks.addAll(extend.links()));
     }
 
     private void assign(String writer) {
-        scene.world.await(scene.clients.commit(new Command.Assign(
-                List.of(new Command.Assign.Move(0, scene.shard(0).chain().epoch(), writer)))));
+        scene.world.await(scene.clients.commit(new MemberCommand.Assign(
+                List.of(new MemberCommand.Assign.Move(0, scene.shard(0).chain().epoch(), writer)))));
     }
 
     private long recordedLength() {

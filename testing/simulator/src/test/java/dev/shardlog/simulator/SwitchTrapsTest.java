@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
@@ -201,8 +204,8 @@ class SwitchTrapsTest {
         scene.order(OBJECTS);
         scene.cluster.reboot("broker-1");
         String next = old.equals("writer-1") ? "writer-2" : "writer-1";
-        scene.app.detach(scene.clients.commit(new Command.Assign(
-                List.of(new Command.Assign.Move(0, scene.shard(0).chain().epoch(), next)))));
+        scene.app.detach(scene.clients.commit(new MemberCommand.Assign(
+                List.of(new MemberCommand.Assign.Move(0, scene.shard(0).chain().epoch(), next)))));
         scene.app.detach(scene.clients.order(BROKERS, List.of(0)));
         roll.lift();
         scene.awaitTakeover(0, old);
@@ -236,10 +239,10 @@ class SwitchTrapsTest {
         assertThat(kinds)
                 .contains(
                         Append.class,
-                        Command.Switch.class,
-                        Command.Clear.class,
-                        Command.Extend.class,
-                        Command.Pass.class);
+                        OrderCommand.Switch.class,
+                        OrderCommand.Clear.class,
+                        ChainCommand.Extend.class,
+                        ConsumerCommand.Pass.class);
         assertThat(kinds).extracting(Class::getSimpleName).contains("AppendBlocks");
         late.lift();
         scene.runMillis(4000);

@@ -46,7 +46,9 @@ class ArchitectureTest {
             log         | runtime protocol loglet
             cluster     | runtime protocol loglet log
             reader      | runtime protocol loglet log cluster
-            search      | runtime protocol loglet log cluster
+            documents   | runtime protocol loglet log cluster
+            query       | runtime protocol loglet log cluster documents
+            index       | runtime protocol loglet log cluster documents query
             client      | runtime protocol host
             broker      | runtime loglet
             objectlog   | runtime loglet bucket
@@ -54,8 +56,8 @@ class ArchitectureTest {
             metadata    | runtime protocol loglet log cluster
             coordinator | runtime protocol loglet log cluster
             writer      | runtime protocol loglet log cluster reader
-            indexer     | runtime protocol loglet log cluster reader search bucket
-            gateway     | runtime protocol loglet log cluster reader search host client
+            indexer     | runtime protocol loglet log cluster reader documents query index bucket
+            gateway     | runtime protocol loglet log cluster reader documents query host client
             """)
     void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
         noClasses()
@@ -74,7 +76,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"search", "indexer", "gateway"})
+    @ValueSource(strings = {"documents", "query", "index", "indexer", "gateway"})
     void aModulesPackagesFormNoCycle(String module) {
         slices().matching("dev.shardlog.(**)")
                 .should()
@@ -86,7 +88,7 @@ class ArchitectureTest {
     void onlyTheIndexerKnowsLucene() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages(packages("indexer"))
+                .resideOutsideOfPackages(packages("index indexer"))
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.lucene..")
@@ -99,7 +101,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         packages(
-                                "runtime protocol loglet log cluster reader search broker objectlog metadata coordinator writer"))
+                                "runtime protocol loglet log cluster reader documents query broker objectlog metadata coordinator writer"))
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..")
                         .or(belongToAnyOf(

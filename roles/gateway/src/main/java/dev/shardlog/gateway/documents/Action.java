@@ -6,9 +6,9 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.query.Conditions;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.Conditions;
-import dev.shardlog.search.query.SourceFilter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

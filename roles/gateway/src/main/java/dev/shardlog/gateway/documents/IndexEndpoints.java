@@ -2,7 +2,7 @@ package dev.shardlog.gateway.documents;
 
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
-import dev.shardlog.search.IndexClient;
+import dev.shardlog.query.IndexClient;
 import java.util.List;
 
 /** Indexes, mappings and aliases. The index client reads the bodies and words the answers. */

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.Conditions;
+import dev.shardlog.query.Outcome;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.Conditions;
-import dev.shardlog.search.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** One {@link Action} on its way. The loop and the workers take turns with it, and never share it. */

@@ -3,7 +3,7 @@ package dev.shardlog.gateway.documents;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
-import dev.shardlog.search.SearchClient;
+import dev.shardlog.query.SearchClient;
 import java.util.concurrent.CompletableFuture;
 
 /** Refreshes and digests. The search client words the answers. */

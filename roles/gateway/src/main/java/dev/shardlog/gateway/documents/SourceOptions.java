@@ -1,6 +1,6 @@
 package dev.shardlog.gateway.documents;
 
-import dev.shardlog.search.query.SourceFilter;
+import dev.shardlog.query.model.SourceFilter;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package dev.shardlog.gateway.documents;
 
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.gateway.log.AppendRequest;
+import dev.shardlog.query.Conditions;
+import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.Conditions;
-import dev.shardlog.search.query.SourceFilter;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;

@@ -1,8 +1,8 @@
 package dev.shardlog.gateway.http;
 
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.search.mapping.Names;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.client.api.ConsumerList;
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -72,7 +72,7 @@ public final class ConsumerEndpoints {
                             >= MAX_CONSUMERS) {
                         throw Failure.invalid("there are " + MAX_CONSUMERS + " consumers, which is the limit");
                     }
-                    return metadata.commit(new Command.Subscribe(name));
+                    return metadata.commit(new ConsumerCommand.Subscribe(name));
                 })
                 .thenApply(state ->
                         Replies.ok(view(state, name, changeable(state, name), Map.of(), surveyor.nowMicros())));
@@ -83,7 +83,8 @@ public final class ConsumerEndpoints {
         return surveyor.synced()
                 .thenCompose(state -> operators.commit(
                         call,
-                        new Command.Unsubscribe(name, changeable(state, name).generation())))
+                        new ConsumerCommand.Unsubscribe(
+                                name, changeable(state, name).generation())))
                 .thenApply(state -> Replies.acknowledged());
     }
 
@@ -112,7 +113,7 @@ public final class ConsumerEndpoints {
             return surveyor.tails(state, inDoubt)
                     .thenCompose(tails -> {
                         inDoubt.forEach(shard -> checkWithinTail(shard, requireNonNull(positions.get(shard)), tails));
-                        return metadata.commit(new Command.Pass(name, consumer.generation(), positions));
+                        return metadata.commit(new ConsumerCommand.Pass(name, consumer.generation(), positions));
                     })
                     .thenApply(passed -> Replies.acknowledged());
         });

@@ -3,6 +3,7 @@ package dev.shardlog.gateway.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
@@ -11,7 +12,6 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
-import dev.shardlog.search.mapping.Names;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -6,6 +6,8 @@ import dev.shardlog.client.api.BackendList;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
@@ -40,7 +42,7 @@ public final class ChangeEndpoints {
         JsonBody body = JsonBody.parse(call.body(), "to", "bytes_per_second");
         return order(
                 call,
-                new Command.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second")));
+                new CopyCommand.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second")));
     }
 
     public CompletableFuture<Reply> cancelDrain(ApiCall call) {
@@ -48,12 +50,12 @@ public final class ChangeEndpoints {
             BackendSpec spec = state.backend(call.variable("backend"));
             return spec.drain() == null
                     ? completedFuture(Replies.acknowledged())
-                    : order(call, new Command.EndDrain(spec.name(), spec.drain()));
+                    : order(call, new CopyCommand.EndDrain(spec.name(), spec.drain()));
         });
     }
 
     public CompletableFuture<Reply> removeNode(ApiCall call) {
-        return order(call, new Command.Dismiss(call.variable("node")));
+        return order(call, new MemberCommand.Dismiss(call.variable("node")));
     }
 
     private CompletableFuture<Reply> order(ApiCall call, Command command) {

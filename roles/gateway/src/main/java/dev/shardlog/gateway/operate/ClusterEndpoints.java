@@ -2,8 +2,8 @@ package dev.shardlog.gateway.operate;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.gateway.calls.ClusterCalls;
@@ -109,7 +109,7 @@ public final class ClusterEndpoints {
                 throw Failure.conflict(name + " is up; only a node that is down can be declared lost");
             }
             return operators
-                    .commit(call, new Command.Judge(name, member.incarnation(), Liveness.LOST))
+                    .commit(call, new MemberCommand.Judge(name, member.incarnation(), Liveness.LOST))
                     .thenApply(judged -> {
                         Member now = judged.members().get(name);
                         if (now != null && now.liveness() != Liveness.LOST) {

@@ -9,7 +9,8 @@ import dev.shardlog.client.api.PlanList.PlanView;
 import dev.shardlog.client.api.SwitchOrder;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Command.Steer;
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.OrderCommand.Steer;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Shard;
@@ -55,7 +56,7 @@ public final class PlanEndpoints {
     }
 
     public CompletableFuture<Reply> exclude(ApiCall call) {
-        Command command = new Command.Exclude(
+        Command command = new OrderCommand.Exclude(
                 call.variable("backend"),
                 JsonBody.parse(call.body(), "excluded").flag("excluded"));
         return surveyor.synced()

@@ -8,7 +8,7 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.SwitchOrder;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -44,7 +44,7 @@ public final class SwitchEndpoint {
         boolean force = body.has("force") && body.flag("force");
         boolean dryRun = call.flag("dry_run", false);
         return surveyor.synced().thenCompose(state -> {
-            Command.Switch command = command(body, state);
+            OrderCommand.Switch command = command(body, state);
             if (dryRun) {
                 ClusterState planned = state.apply(command);
                 return targets.run(state, command, force, true)
@@ -66,7 +66,7 @@ public final class SwitchEndpoint {
     /** Even an order with no condition is stored with one, so that it cannot land long after its answer. */
     private CompletableFuture<Reply> store(
             ApiCall call, JsonBody body, ClusterState state, List<String> warnings, int attempts) {
-        Command.Switch command = command(body, state);
+        OrderCommand.Switch command = command(body, state);
         SwitchOrder.Accepted accepted = new SwitchOrder.Accepted(
                 command.ifVersion() + 1, command.to(), command.shards().size(), warnings);
         return operators
@@ -77,7 +77,7 @@ public final class SwitchEndpoint {
                         : failedFuture(error));
     }
 
-    private static Command.Switch command(JsonBody body, ClusterState state) {
+    private static OrderCommand.Switch command(JsonBody body, ClusterState state) {
         String to = body.text("to");
         if (!state.backends().containsKey(to)) {
             throw Failure.invalid("no backend '" + to + "'; the backends are "
@@ -97,7 +97,7 @@ public final class SwitchEndpoint {
                 body.has("pace") ? pacing(body.object("pace"), state.shards().size()) : Pacing.AT_ONCE;
         // The id comes from the content, so that a resend through another node is recognised.
         long id = UUID.nameUUIDFromBytes((to + shards + pacing).getBytes(UTF_8)).getLeastSignificantBits();
-        return new Command.Switch(id, version, to, shards, pacing);
+        return new OrderCommand.Switch(id, version, to, shards, pacing);
     }
 
     private static Pacing pacing(JsonBody pace, int shards) {

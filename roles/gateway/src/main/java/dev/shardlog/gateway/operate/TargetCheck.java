@@ -7,7 +7,7 @@ import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.SwitchOrder.Check;
 import dev.shardlog.client.api.SwitchOrder.Trial;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.gateway.calls.ClusterCalls;
@@ -41,7 +41,7 @@ public final class TargetCheck {
     }
 
     /** Never fails. A dry run has the time to hear from every writer, even where the order would not wait. */
-    CompletableFuture<Check> run(ClusterState state, Command.Switch order, boolean force, boolean dryRun) {
+    CompletableFuture<Check> run(ClusterState state, OrderCommand.Switch order, boolean force, boolean dryRun) {
         String obstacle = surveyor.obstacles(state).get(order.to());
         boolean rerun = order.shards().stream()
                 .map(state::shard)
@@ -58,7 +58,7 @@ public final class TargetCheck {
     }
 
     /** Whether each shard stays where it is, or returns to where its last order found it. */
-    private static boolean isBackOut(ClusterState state, Command.Switch order) {
+    private static boolean isBackOut(ClusterState state, OrderCommand.Switch order) {
         return order.shards().stream()
                 .map(state::shard)
                 .allMatch(shard -> shard.target().equals(order.to())
@@ -69,7 +69,7 @@ public final class TargetCheck {
 
     private Check judge(
             ClusterState state,
-            Command.Switch order,
+            OrderCommand.Switch order,
             boolean lenient,
             List<Trial> trials,
             Map<String, Condition> conditions) {
@@ -105,7 +105,7 @@ public final class TargetCheck {
 
     /** Only a warning, since the present rate may be a peak, and space may be added in time. */
     private static Optional<String> shortfall(
-            ClusterState state, Command.Switch order, Room room, Map<String, Condition> conditions) {
+            ClusterState state, OrderCommand.Switch order, Room room, Map<String, Condition> conditions) {
         double bytesPerSecond = (double) state.backends().keySet().stream()
                         .mapToLong(backend ->
                                 Traffic.of(state, conditions, backend).bytes())

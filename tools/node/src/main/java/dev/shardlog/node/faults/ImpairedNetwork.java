@@ -1,6 +1,7 @@
 package dev.shardlog.node.faults;
 
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
@@ -52,7 +53,7 @@ record ImpairedNetwork(Loop loop, Network real, Supplier<Impairment> impairment)
     /** Each backend keeps its messages to itself, and names its seal {@code <backend>.seal-...}. */
     private static boolean endsASegment(Request<?> request) {
         return request instanceof MetadataProtocol.CommitCommand commit
-                ? commit.command() instanceof Command.Extend || commit.command() instanceof Command.Fence
+                ? commit.command() instanceof ChainCommand.Extend || commit.command() instanceof MemberCommand.Fence
                 : Wire.nameOf(request.getClass()).contains(".seal-");
     }
 }

@@ -10,7 +10,7 @@ import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.client.api.ShardList;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.EventLoop;
@@ -154,8 +154,8 @@ final class LongHistory {
                 .toList();
         try (EventLoop loop = new EventLoop("commits", Throwable::printStackTrace)) {
             MetadataClient metadata = connect(loop, members);
-            Callable<ClusterState> commit =
-                    () -> loop.call(() -> metadata.commit(new Command.Fence(1))).get();
+            Callable<ClusterState> commit = () ->
+                    loop.call(() -> metadata.commit(new MemberCommand.Fence(1))).get();
             commit.call();
             for (int round = 0; round < 200; round++) {
                 time("commit, ms", commit);

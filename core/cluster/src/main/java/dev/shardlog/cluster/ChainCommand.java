@@ -1,0 +1,38 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.log.Link;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+
+/** A change to shards' chains of segments. */
+public sealed interface ChainCommand extends Command {
+    /** A writer links segments, and records which open segments have a durable checkpoint. */
+    @WireName("Extend")
+    record Extend(List<Link> links, List<SegmentId> checkpointed) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            links.forEach(link -> draft.changeChain(link.next().id().shard(), chain -> chain.link(link)));
+            checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
+        }
+    }
+
+    /** A backend has other holders for an ended segment. */
+    @WireName("Relocate")
+    record Relocate(SegmentId segment, Placement from, Placement to) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.changeChain(segment.shard(), chain -> chain.relocate(segment, from, to));
+        }
+    }
+
+    /** Drops the segments before each one listed, as far as every consumer registered by now has passed them. */
+    @WireName("Trim")
+    record Trim(List<SegmentId> keep) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            keep.forEach(id -> draft.changeChain(id.shard(), chain -> chain.trim(id, draft.before.needed(id.shard()))));
+        }
+    }
+}

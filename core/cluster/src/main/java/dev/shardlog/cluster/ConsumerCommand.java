@@ -1,0 +1,51 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A change to the consumers that hold back cleanup. */
+public sealed interface ConsumerCommand extends Command {
+    /** Registers a consumer at the head of every shard, unless it is registered. */
+    @WireName("Subscribe")
+    record Subscribe(String name) implements ConsumerCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            NavigableMap<Integer, Long> heads = new TreeMap<>();
+            draft.before
+                    .shards()
+                    .forEach(shard -> heads.put(shard.number(), shard.chain().head()));
+            draft.consumers().putIfAbsent(name, new Subscription(draft.version(), false, heads));
+        }
+    }
+
+    /** A consumer no longer needs anything below these positions. They never move back. */
+    @WireName("Pass")
+    record Pass(String name, long generation, Map<Integer, Long> positions) implements ConsumerCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Subscription consumer = draft.before.consumers().get(name);
+            if (consumer == null || consumer.generation() != generation) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+            }
+            NavigableMap<Integer, Long> passed = new TreeMap<>(consumer.positions());
+            passed.replaceAll((shard, position) -> Math.max(position, positions.getOrDefault(shard, 0L)));
+            draft.consumers().put(name, new Subscription(generation, consumer.indexer(), passed));
+        }
+    }
+
+    /** Removes one registration of a consumer. */
+    @WireName("Unsubscribe")
+    record Unsubscribe(String name, long generation) implements ConsumerCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Subscription consumer = draft.before.consumers().get(name);
+            if (consumer != null && consumer.generation() == generation) {
+                draft.consumers().remove(name);
+                draft.note(0, "dropped the consumer " + name);
+            }
+        }
+    }
+}

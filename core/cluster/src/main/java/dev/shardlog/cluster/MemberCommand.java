@@ -1,0 +1,108 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import java.util.Locale;
+
+/** A change to the nodes of the cluster, or to what each is given. */
+public sealed interface MemberCommand extends Command {
+    /** A node announces a new run, in place of run {@code replaces} (0 for none). */
+    @WireName("Join")
+    record Join(Member member, long replaces) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Member known = draft.before.members().get(member.name());
+            long current = known == null ? 0 : known.incarnation();
+            if (current == member.incarnation()) {
+                return;
+            }
+            if (current != replaces) {
+                throw Failure.conflict("another run of " + member.name() + " joined first");
+            }
+            Roster.admit(draft, member);
+            draft.members().put(member.name(), member);
+            if (member.role() == Role.WRITER) {
+                Ownership.restart(draft, member.name());
+                Ownership.adoptOrphans(draft);
+            }
+        }
+    }
+
+    /** The metadata leader, or an operator, judges a run of a node. A lost run stays lost. */
+    @WireName("Judge")
+    record Judge(String name, long incarnation, Liveness liveness) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Member member = draft.before.members().get(name);
+            if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
+                draft.members().put(name, member.with(incarnation, liveness));
+                draft.note(0, "declared " + name + " " + liveness.name().toLowerCase(Locale.ROOT));
+                if (member.role() == Role.WRITER) {
+                    Ownership.adoptOrphans(draft);
+                }
+            }
+        }
+    }
+
+    /** An operator removes a node. It gets no new work, and the coordinator lets it go once its old work has moved. */
+    @WireName("Dismiss")
+    record Dismiss(String name) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Roster.dismiss(draft, name);
+            if (draft.before.settings().expected().containsKey(name)) {
+                draft.note(0, "removed " + name);
+            }
+            // Views of the members are refreshed when this map is replaced, and must now show the node as leaving.
+            draft.members();
+            Ownership.adoptOrphans(draft);
+        }
+    }
+
+    /** The coordinator changes the replicas of a partition, unless they are no longer {@code from}. */
+    @WireName("Replicate")
+    record Replicate(int partition, List<String> from, List<String> to) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (draft.before.shard(partition).replicas().equals(from)) {
+                ReplicaAssignment.place(
+                        draft,
+                        draft.before.shards().stream()
+                                .filter(shard -> shard.partition() == partition)
+                                .map(Shard::number)
+                                .toList(),
+                        to);
+            }
+        }
+    }
+
+    /** The coordinator gives shards to other writers, which take them over. */
+    @WireName("Assign")
+    record Assign(List<Move> moves) implements MemberCommand {
+        /** Applies only while the shard is still in {@code epoch}. */
+        public record Move(int shard, int epoch, String to) {}
+
+        @Override
+        public void applyTo(Draft draft) {
+            for (Move move : moves) {
+                Member writer = draft.before.members().get(move.to());
+                if (writer != null && writer.up() && !draft.before.isLeaving(move.to())) {
+                    draft.changeShard(
+                            move.shard(),
+                            shard -> shard.chain().epoch() == move.epoch() ? shard.ownedBy(move.to()) : shard);
+                }
+            }
+        }
+    }
+
+    /** Fences a run of an object-log service, for ever. */
+    @WireName("Fence")
+    record Fence(long incarnation) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            draft.fences().add(incarnation);
+        }
+    }
+}

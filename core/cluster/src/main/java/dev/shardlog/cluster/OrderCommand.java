@@ -1,0 +1,83 @@
+package dev.shardlog.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A change to where shards are ordered to be. */
+public sealed interface OrderCommand extends Command {
+    /** An operator orders shards onto a backend, unless another order has come since {@code ifVersion}. */
+    @WireName("Switch")
+    record Switch(
+            long id,
+            long ifVersion,
+            String to,
+            List<Integer> shards,
+            @Nullable Pacing pacing) implements OrderCommand {
+        public Switch(long id, long ifVersion, String to, List<Integer> shards) {
+            this(id, ifVersion, to, shards, null);
+        }
+
+        @Override
+        public void applyTo(Draft draft) {
+            String backend = draft.before.backend(to).name();
+            if (draft.order.equals(new ClusterState.Order(ifVersion + 1, id))) {
+                return;
+            }
+            if (draft.order.version() != ifVersion) {
+                throw Failure.conflict(
+                        "the order expects version " + ifVersion + ", but the latest is " + draft.order.version());
+            }
+            draft.order = new ClusterState.Order(ifVersion + 1, id);
+            Plans.begin(draft, backend, shards, requireNonNullElse(pacing, Pacing.AT_ONCE));
+        }
+    }
+
+    /** An operator or the coordinator changes the {@link Plan} of an order, which must still be at {@code step}. */
+    @WireName("Steer")
+    record Steer(long order, long step, Turn turn, String reason) implements OrderCommand {
+        public enum Turn {
+            PAUSE,
+            RESUME,
+            /** The latest wave has soaked. */
+            ADVANCE,
+            ROLL_BACK
+        }
+
+        @Override
+        public void applyTo(Draft draft) {
+            Plans.steer(draft, this);
+        }
+    }
+
+    /** An operator forbids, or allows again, falling back to a backend. */
+    @WireName("Exclude")
+    record Exclude(String backend, boolean excluded) implements OrderCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (draft.before.backend(backend).excluded() != excluded) {
+                draft.note(0, (excluded ? "forbade" : "allowed") + " falling back to " + backend);
+            }
+            BackendSpec spec = draft.before.backend(backend);
+            draft.backends().put(backend, spec.with(excluded, spec.drain()));
+        }
+    }
+
+    /** The coordinator clears shards to move to their desired backends, as of one order, unless a plan holds them. */
+    @WireName("Clear")
+    record Clear(long orderVersion, List<Integer> shards) implements OrderCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (draft.order.version() == orderVersion) {
+                Set<Integer> held = draft.before.held();
+                shards.stream()
+                        .filter(number -> !held.contains(number))
+                        .forEach(number -> draft.changeShard(number, Shard::cleared));
+            }
+        }
+    }
+}

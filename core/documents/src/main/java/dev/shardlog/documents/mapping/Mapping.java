@@ -1,0 +1,68 @@
+package dev.shardlog.documents.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of one index, as of some state of the metadata. Later states only add fields.
+ *
+ * @param index the {@linkplain Names#scope scope} of its documents and fields, which no other index ever has
+ * @param version rises whenever a field is added
+ * @param fields by dotted path; every object on the way to a field has an entry too
+ */
+public record Mapping(String index, long version, Map<String, Field> fields) {
+    public static final int MAX_FIELDS = 10_000;
+    public static final int MAX_PATH_CHARS = 512;
+
+    private static final Set<String> RESERVED =
+            Set.of("_id", "_index", "_source", "_version", "_seq_no", "_primary_term", "_routing");
+
+    /** The index's name as users know it. */
+    public String name() {
+        return Names.nameOf(index);
+    }
+
+    /** The field that a query means by this path, which may be a multi-field such as {@code title.keyword}. */
+    public @Nullable Field searchable(String path) {
+        Field field = fields.get(path);
+        if (field != null) {
+            return field;
+        }
+        Field parent = fields.get(parentOf(path));
+        return parent == null ? null : parent.fields().get(path.substring(path.lastIndexOf('.') + 1));
+    }
+
+    /** The path of the enclosing object; empty at the top. */
+    public static String parentOf(String path) {
+        return path.substring(0, Math.max(0, path.lastIndexOf('.')));
+    }
+
+    /** Refuses a path that no field may have. */
+    public static void checkPath(String path) {
+        if (path.length() > MAX_PATH_CHARS) {
+            throw Failure.invalid(
+                    "a field's path has " + path.length() + " characters; the limit is " + MAX_PATH_CHARS);
+        }
+        String[] names = path.split("\\.", -1);
+        if (Arrays.stream(names).anyMatch(String::isBlank)
+                || !UTF_8.newEncoder().canEncode(path)) {
+            throw Failure.invalid("invalid field name [" + path + "]: it must be valid Unicode with no blank part");
+        }
+        if (names.length > Limits.DOCUMENT_DEPTH) {
+            throw Failure.invalid("field [" + path + "] is more than " + Limits.DOCUMENT_DEPTH + " levels deep");
+        }
+        if (RESERVED.contains(names[0])) {
+            throw Failure.invalid("field [" + names[0] + "] is a metadata field and cannot be part of a document");
+        }
+    }
+
+    public static boolean isReserved(String path) {
+        return RESERVED.contains(path);
+    }
+}

@@ -1,0 +1,166 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Changes to indexes and aliases, each checked against those before it, that become one atomic command. */
+public final class NameChange {
+    static final int MAX_INDEXES = 1000;
+
+    private final ClusterState state;
+    private final Map<String, Long> expected = new TreeMap<>();
+    private final Map<String, byte[]> writes = new TreeMap<>();
+    private final Map<String, Map<String, Names.Target>> aliases = new TreeMap<>();
+    private final Set<String> created = new TreeSet<>();
+    private final Set<String> deleted = new TreeSet<>();
+
+    public NameChange(ClusterState state) {
+        this.state = state;
+    }
+
+    public ClusterState before() {
+        return state;
+    }
+
+    public void create(Mappings mappings, String index, Map<String, Field> fields) {
+        String scope = Names.settledScope(state, index);
+        if (Names.isAlias(state, index)) {
+            throw Failure.invalid("Invalid index name [" + index + "], already exists as alias")
+                    .as("invalid_index_name_exception");
+        }
+        if (Names.isIndex(state, index)) {
+            throw Failure.invalid("index [" + index + "] already exists").as("resource_already_exists_exception");
+        }
+        if (state.values(Mappings.INDEXES).size() - state.values(Names.RETIRED).size() >= MAX_INDEXES) {
+            throw Failure.invalid("the cluster has " + MAX_INDEXES + " indexes, which is the limit");
+        }
+        writes.putAll(mappings.extend(state, scope, fields).writes());
+        created.add(index);
+    }
+
+    public void delete(String index) {
+        if (Names.isAlias(state, index)) {
+            throw Failure.invalid("[" + index + "] is an alias; name its indexes instead");
+        }
+        requireIndex(index);
+        deleted.add(index);
+        aliasesOf(index).forEach(alias -> targets(alias).remove(index));
+    }
+
+    public void addAlias(String alias, Names.Target target) {
+        WriteRules.checkIndex(alias);
+        requireIndex(target.index());
+        targets(alias).put(target.index(), target);
+    }
+
+    /** Returns whether the index had any alias that matches. */
+    public boolean removeAliases(String pattern, String index) {
+        requireIndex(index);
+        List<String> matching = aliasesOf(index).stream()
+                .filter(alias -> Names.matches(pattern, alias))
+                .toList();
+        matching.forEach(alias -> targets(alias).remove(index));
+        return !matching.isEmpty();
+    }
+
+    private List<String> aliasesOf(String index) {
+        return Stream.concat(
+                        Names.all(state).stream().filter(name -> Names.isAlias(state, name)), aliases.keySet().stream())
+                .distinct()
+                .filter(alias -> aliases.containsKey(alias)
+                        ? targets(alias).containsKey(index)
+                        : Names.of(state, alias).targets().stream()
+                                .anyMatch(target -> target.index().equals(index)))
+                .toList();
+    }
+
+    private void requireIndex(String index) {
+        Names.settledScope(state, index);
+        if (!created.contains(index) && !Names.isIndex(state, index)) {
+            throw Names.noSuchIndex(index);
+        }
+    }
+
+    private Map<String, Names.Target> targets(String alias) {
+        return aliases.computeIfAbsent(alias, name -> {
+            Map<String, Names.Target> targets = new TreeMap<>();
+            Names.of(state, name).targets().forEach(target -> targets.put(target.index(), target));
+            return targets;
+        });
+    }
+
+    /** @param dropper numbers the drops that the command calls for, whichever node sends them */
+    public Command.Put command(ProducerId dropper) {
+        Set<String> changed = new TreeSet<>(deleted);
+        changed.addAll(aliases.keySet());
+        for (String name : changed) {
+            List<Names.Target> targets = List.copyOf(targets(name).values());
+            Names.Name before = Names.of(state, name);
+            boolean ends = deleted.contains(name)
+                    || (targets.isEmpty() && !before.targets().isEmpty());
+            if (ends) {
+                Names.settledScope(state, name);
+                writes.put(Names.CLEARING + name, Wire.encode(dropper));
+            }
+            if (!targets.isEmpty()) {
+                checkAlias(name, targets);
+            }
+            if (ends || !targets.isEmpty()) {
+                writes.put(
+                        Names.NAMES + name, Wire.encode(new Names.Name(before.generation() + (ends ? 1 : 0), targets)));
+            }
+        }
+        long newNames = writes.keySet().stream()
+                .filter(key -> key.startsWith(Names.NAMES) && !state.values().containsKey(key))
+                .count();
+        if (state.values(Names.NAMES).size() + newNames > Names.MAX_NAMES) {
+            throw Failure.invalid(Names.FULL);
+        }
+        Names.takeTurn(state, expected, writes);
+        return new Command.Put(expected, writes, List.of());
+    }
+
+    private void checkAlias(String alias, List<Names.Target> targets) {
+        if (!Names.isAlias(state, alias)) {
+            Names.settledScope(state, alias);
+        }
+        if (created.contains(alias) || (Names.isIndex(state, alias) && !deleted.contains(alias))) {
+            throw Failure.invalid("Invalid alias name [" + alias + "], an index exists with the same name as the alias")
+                    .as("invalid_alias_name_exception");
+        }
+        targets.stream()
+                .filter(target -> deleted.contains(target.index()))
+                .findFirst()
+                .ifPresent(target -> {
+                    throw Names.noSuchIndex(target.index());
+                });
+        if (targets.stream()
+                        .filter(target -> Boolean.TRUE.equals(target.writable()))
+                        .count()
+                > 1) {
+            throw Failure.invalid("alias [" + alias + "] has more than one write index");
+        }
+    }
+
+    /** A command that was applied conflicts when it is resent, so its sender has to look for its effects. */
+    public static boolean hasLanded(Command.Put command, ClusterState state) {
+        return command.writes().entrySet().stream()
+                .filter(write -> !write.getKey().startsWith(Names.CLEARING))
+                .allMatch(write -> {
+                    Stored stored = state.values().get(write.getKey());
+                    return stored != null && Arrays.equals(stored.bytes(), write.getValue());
+                });
+    }
+}

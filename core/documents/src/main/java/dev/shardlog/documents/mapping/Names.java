@@ -1,0 +1,203 @@
+package dev.shardlog.documents.mapping;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each name stands for. A name goes through <em>generations</em>, in each of which it is at most one thing: an
+ * index or an alias. Deleting that thing starts the next. A write names no generation. It belongs to the one that the
+ * last {@link Op#DROP} before it in its own shard began, so every replica agrees, however late it reads the write.
+ *
+ * <pre>
+ * names/NAME       a {@link Name}, kept for good
+ * clearing/NAME    the producer of the drops, while some shard may still lack the one that began this generation
+ * retired/SCOPE    when, in microseconds, the mapping of a deleted index may go
+ * names-turn       empty; rewritten with each change to those, so that changes take turns
+ * </pre>
+ */
+public final class Names {
+    /** Deleted names count too. If the count could fall, replicas could disagree on whether an index had room. */
+    public static final int MAX_NAMES = 50_000;
+
+    static final String FULL =
+            "the cluster has used " + MAX_NAMES + " names of indexes and aliases, which is the limit";
+    static final String NAMES = "names/";
+    public static final String CLEARING = "clearing/";
+    public static final String RETIRED = "retired/";
+    private static final String TURN = "names-turn";
+
+    /** @param targets empty unless it is an alias */
+    public record Name(int generation, List<Target> targets) {}
+
+    /** @param writable {@code is_write_index}, if that was given */
+    public record Target(String index, @Nullable Boolean writable) {}
+
+    private Names() {}
+
+    /** What the documents and fields of one generation are kept under. No name holds a {@code #}. */
+    public static String scope(String name, int generation) {
+        return generation == 0 ? name : name + '#' + generation;
+    }
+
+    public static String nameOf(String scope) {
+        int mark = scope.indexOf('#');
+        return mark < 0 ? scope : scope.substring(0, mark);
+    }
+
+    static int generationOf(String scope) {
+        int mark = scope.indexOf('#');
+        return mark < 0 ? 0 : Integer.parseInt(scope.substring(mark + 1));
+    }
+
+    public static Name of(ClusterState state, String name) {
+        Stored stored = state.values().get(NAMES + name);
+        return stored == null ? new Name(0, List.of()) : Wire.decode(stored.bytes(), Name.class);
+    }
+
+    public static boolean isAlias(ClusterState state, String name) {
+        return !of(state, name).targets().isEmpty();
+    }
+
+    /** False while an earlier index of that name is being deleted. */
+    public static boolean isIndex(ClusterState state, String name) {
+        return !isClearing(state, name)
+                && state.values()
+                        .containsKey(
+                                Mappings.INDEXES + scope(name, of(state, name).generation()));
+    }
+
+    public static boolean isClearing(ClusterState state, String name) {
+        return state.values().containsKey(CLEARING + name);
+    }
+
+    /** Until every shard has the drop, a name's index is neither there nor gone, so callers have to wait. */
+    static String settledScope(ClusterState state, String name) {
+        if (isClearing(state, name)) {
+            throw Failure.retryable("[" + name + "] is being deleted");
+        }
+        return scope(name, of(state, name).generation());
+    }
+
+    /** Why a scope that has no index can never get one, or null if it can. No later state takes a reason back. */
+    public static @Nullable String whyNeverCreated(ClusterState state, String scope) {
+        String name = nameOf(scope);
+        Name known = of(state, name);
+        if (generationOf(scope) < known.generation()) {
+            return "[" + name + "] has been deleted";
+        }
+        if (generationOf(scope) == known.generation() && !known.targets().isEmpty()) {
+            return "[" + name + "] is an alias, and this write needs an index";
+        }
+        boolean full =
+                !state.values().containsKey(NAMES + name) && state.values(NAMES).size() >= MAX_NAMES;
+        return full ? FULL : null;
+    }
+
+    /** Adds to a command what creating an index needs. */
+    static void register(ClusterState state, String scope, Map<String, Long> expected, Map<String, byte[]> writes) {
+        String refusal = whyNeverCreated(state, scope);
+        if (refusal != null) {
+            throw Failure.invalid(refusal);
+        }
+        takeTurn(state, expected, writes);
+        writes.put(NAMES + nameOf(scope), Wire.encode(of(state, nameOf(scope))));
+    }
+
+    static void takeTurn(ClusterState state, Map<String, Long> expected, Map<String, byte[]> writes) {
+        expected.put(TURN, state.versionOf(TURN));
+        writes.put(TURN, new byte[0]);
+    }
+
+    /** The index behind an alias, or else the name itself. */
+    static String onlyIndex(ClusterState state, String name) {
+        List<String> indexes = behind(state, name);
+        if (indexes.size() > 1) {
+            throw Failure.invalid(
+                    "alias [" + name + "] stands for the indexes " + indexes + ", and this request needs one");
+        }
+        return indexes.getFirst();
+    }
+
+    /** The index that takes an alias's writes, or else the name itself. */
+    public static String writeIndex(ClusterState state, String name) {
+        List<Target> targets = of(state, name).targets();
+        for (Target target : targets) {
+            if (requireNonNullElse(target.writable(), targets.size() == 1)) {
+                return target.index();
+            }
+        }
+        if (!targets.isEmpty()) {
+            throw Failure.invalid("no write index is defined for alias [" + name + "]");
+        }
+        return name;
+    }
+
+    private static List<String> behind(ClusterState state, String name) {
+        List<Target> targets = of(state, name).targets();
+        return targets.isEmpty()
+                ? List.of(name)
+                : targets.stream().map(Target::index).toList();
+    }
+
+    /** A plain name that is no alias is returned whether or not it exists. */
+    public static NavigableSet<String> indexes(ClusterState state, String expression) {
+        NavigableSet<String> indexes = new TreeSet<>();
+        for (String part : parts(expression)) {
+            if (part.contains("*")) {
+                all(state).stream()
+                        .filter(name -> matches(part, name) && (isIndex(state, name) || isAlias(state, name)))
+                        .forEach(name -> indexes.addAll(behind(state, name)));
+            } else {
+                indexes.addAll(behind(state, part));
+            }
+        }
+        return indexes;
+    }
+
+    /** The names and patterns of a list, checked. */
+    public static List<String> parts(String expression) {
+        List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", -1));
+        parts.forEach(part -> WriteRules.checkIndex(part.replace('*', 'x')));
+        return parts;
+    }
+
+    /** Every name that has ever been used. */
+    public static List<String> all(ClusterState state) {
+        return state.values(NAMES).keySet().stream()
+                .map(key -> key.substring(NAMES.length()))
+                .toList();
+    }
+
+    /** A star stands for any run of characters. */
+    public static boolean matches(String pattern, String text) {
+        String[] pieces = pattern.split("\\*", -1);
+        if (pieces.length == 1 || !text.startsWith(pieces[0])) {
+            return pattern.equals(text);
+        }
+        int at = pieces[0].length();
+        for (int i = 1; i < pieces.length - 1; i++) {
+            at = text.indexOf(pieces[i], at);
+            if (at < 0) {
+                return false;
+            }
+            at += pieces[i].length();
+        }
+        String last = pieces[pieces.length - 1];
+        return text.length() - last.length() >= at && text.endsWith(last);
+    }
+
+    public static Failure noSuchIndex(String name) {
+        return new Failure(Failure.Kind.NOT_FOUND, "no such index [" + name + "]").as("index_not_found_exception");
+    }
+}

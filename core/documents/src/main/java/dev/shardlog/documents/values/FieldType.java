@@ -1,0 +1,31 @@
+package dev.shardlog.documents.values;
+
+import java.util.Locale;
+
+/** The types that a field can have. Their names are stored. */
+public enum FieldType {
+    OBJECT,
+    TEXT,
+    KEYWORD,
+    BOOLEAN,
+    LONG,
+    INTEGER,
+    SHORT,
+    BYTE,
+    DOUBLE,
+    FLOAT,
+    DATE;
+
+    /** The name in a mapping. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Whether {@link Values#number} turns its values into longs. */
+    public boolean isNumeric() {
+        return switch (this) {
+            case OBJECT, TEXT, KEYWORD, BOOLEAN -> false;
+            case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> true;
+        };
+    }
+}

@@ -1,0 +1,136 @@
+package dev.shardlog.documents.values;
+
+import dev.shardlog.runtime.Failure;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Reads requests strictly, and writes answers. */
+public final class Json {
+    private static final int MAX_DEPTH = 64;
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_DEPTH)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .build();
+
+    private Json() {}
+
+    /** An empty body counts as an empty object. */
+    public static JsonNode read(byte[] body) {
+        try {
+            JsonNode json = MAPPER.readTree(body);
+            return json.isMissingNode() ? object() : json;
+        } catch (JacksonException | NumberFormatException malformed) {
+            throw Failure.invalid("malformed JSON: "
+                    + (malformed instanceof JacksonException e ? e.getOriginalMessage() : malformed.getMessage()));
+        }
+    }
+
+    public static ObjectNode object() {
+        return MAPPER.createObjectNode();
+    }
+
+    public static Set<Map.Entry<String, JsonNode>> members(String what, JsonNode json) {
+        if (!json.isObject()) {
+            throw Failure.invalid("[" + what + "] must be an object");
+        }
+        return json.properties();
+    }
+
+    /** Refuses anything but an object with some of these members. */
+    public static void allow(String what, JsonNode json, String... names) {
+        for (Map.Entry<String, JsonNode> member : members(what, json)) {
+            if (!Arrays.asList(names).contains(member.getKey())) {
+                throw Failure.invalid("[" + member.getKey() + "] is not supported in [" + what + "]");
+            }
+        }
+    }
+
+    public static String scalar(String what, JsonNode json) {
+        if (!json.isValueNode() || json.isNull()) {
+            throw Failure.invalid("[" + what + "] must be a string, a number or a boolean");
+        }
+        return json.asString();
+    }
+
+    /** The elements of an array, or a lone value as the only one, or none if it is absent. */
+    public static List<JsonNode> elements(JsonNode json) {
+        return json.isMissingNode()
+                ? List.of()
+                : json.isArray() ? json.valueStream().toList() : List.of(json);
+    }
+
+    public static List<String> scalars(String what, JsonNode json) {
+        return elements(json).stream().map(element -> scalar(what, element)).toList();
+    }
+
+    public static Map.Entry<String, JsonNode> onlyMember(String what, JsonNode json) {
+        Set<Map.Entry<String, JsonNode>> members = members(what, json);
+        if (members.size() != 1) {
+            throw Failure.invalid("[" + what + "] needs exactly one member, not " + json.propertyNames());
+        }
+        return members.iterator().next();
+    }
+
+    /** The options of a clause, which may be given as just the value of the one called {@code name}. */
+    public static JsonNode longForm(JsonNode json, String name) {
+        return json.isObject() ? json : object().set(name, json);
+    }
+
+    public static double number(JsonNode parent, String name, double otherwise) {
+        return parent.hasNonNull(name)
+                ? Values.real(Values.number(name, FieldType.DOUBLE, scalar(name, parent.get(name))))
+                : otherwise;
+    }
+
+    public static byte[] write(JsonNode json) {
+        return MAPPER.writeValueAsBytes(json);
+    }
+
+    public static boolean flag(JsonNode parent, String name, boolean otherwise) {
+        return parent.has(name) ? Values.truth(name, scalar(name, parent.get(name))) : otherwise;
+    }
+
+    /** One of an enum's constants, spelled in any case. */
+    public static <E extends Enum<E>> E choice(JsonNode parent, String name, E otherwise) {
+        if (!parent.has(name)) {
+            return otherwise;
+        }
+        String text = scalar(name, parent.get(name));
+        List<E> choices = List.of(otherwise.getDeclaringClass().getEnumConstants());
+        return choices.stream()
+                .filter(choice -> choice.name().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> Failure.invalid("[" + name + "] [" + text + "] is not supported; use one of "
+                        + choices.stream().map(Json::label).toList()));
+    }
+
+    public static String label(Enum<?> choice) {
+        return choice.name().toLowerCase(Locale.ROOT);
+    }
+
+    public static int count(JsonNode parent, String name, int otherwise) {
+        if (!parent.has(name)) {
+            return otherwise;
+        }
+        String text = scalar(name, parent.get(name));
+        if (!text.matches("[0-9]{1,10}") || Long.parseLong(text) > Integer.MAX_VALUE) {
+            throw Failure.invalid("[" + name + "] must be a whole number from 0 up, not [" + text + "]");
+        }
+        return Integer.parseInt(text);
+    }
+}

@@ -1,0 +1,148 @@
+package dev.shardlog.documents.values;
+
+import dev.shardlog.runtime.Failure;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the text of a JSON scalar as a field's type. Every number and date becomes a long with the same order, so one
+ * kind of range serves them all. Text that does not fit is a {@link Failure} of kind {@code INVALID}.
+ */
+public final class Values {
+    private static final int MAX_DIGITS = 1000;
+    private static final Pattern DATE = Pattern.compile("(\\d{4})(?:-(\\d\\d)(?:-(\\d\\d)"
+            + "(?:T(\\d\\d)(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?)?(Z|[+-]\\d\\d(?::?\\d\\d)?)?)?)?)?");
+
+    private Values() {}
+
+    /** The indexed form of a value. Whole-number types drop a fraction. */
+    public static long number(String path, FieldType type, String text) {
+        return switch (type) {
+            case LONG -> whole(path, type, text, Long.MAX_VALUE);
+            case INTEGER -> whole(path, type, text, Integer.MAX_VALUE);
+            case SHORT -> whole(path, type, text, Short.MAX_VALUE);
+            case BYTE -> whole(path, type, text, Byte.MAX_VALUE);
+            case DOUBLE -> ordered(path, type, text, decimal(path, text).doubleValue());
+            case FLOAT -> ordered(path, type, text, decimal(path, text).floatValue());
+            case DATE -> millis(path, text, false);
+            case OBJECT, TEXT, KEYWORD, BOOLEAN -> throw new IllegalArgumentException(type + " is not numeric");
+        };
+    }
+
+    /** The indexed form of the nearest value that a bound of a range admits. It may lie outside a long. */
+    public static BigInteger bound(String path, FieldType type, String text, boolean lower, boolean inclusive) {
+        boolean roundUp = lower != inclusive;
+        BigInteger edge = switch (type) {
+            case DATE -> BigInteger.valueOf(millis(path, text, roundUp));
+            case DOUBLE, FLOAT -> BigInteger.valueOf(number(path, type, text));
+            default ->
+                decimal(path, text)
+                        .setScale(0, roundUp ? RoundingMode.FLOOR : RoundingMode.CEILING)
+                        .toBigInteger();
+        };
+        return inclusive ? edge : edge.add(BigInteger.valueOf(lower ? 1 : -1));
+    }
+
+    public static boolean truth(String path, String text) {
+        return switch (text) {
+            case "true" -> true;
+            case "false", "" -> false;
+            default -> throw misfit(path, "boolean", text);
+        };
+    }
+
+    /** Whether dynamic mapping takes this string for a date. */
+    public static boolean looksLikeDate(String text) {
+        Matcher parts = DATE.matcher(text);
+        return parts.matches() && parts.group(2) != null && calendarMillis(parts, false) != null;
+    }
+
+    /** An exact number, of a size that keeps arithmetic on it cheap. */
+    public static BigDecimal decimal(String path, String text) {
+        try {
+            if (text.length() <= MAX_DIGITS) {
+                BigDecimal value = new BigDecimal(text);
+                if (value.scale() >= -MAX_DIGITS && value.scale() <= MAX_DIGITS) {
+                    return value;
+                }
+            }
+        } catch (NumberFormatException notANumber) {
+            throw misfit(path, "number", text);
+        }
+        throw misfit(path, "number of at most " + MAX_DIGITS + " digits", text);
+    }
+
+    private static long whole(String path, FieldType type, String text, long max) {
+        BigInteger value = decimal(path, text).toBigInteger();
+        if (value.bitLength() > Long.SIZE - Long.numberOfLeadingZeros(max)) {
+            throw misfit(path, type.label(), text);
+        }
+        return value.longValue();
+    }
+
+    private static long ordered(String path, FieldType type, String text, double value) {
+        if (!Double.isFinite(value)) {
+            throw misfit(path, type.label(), text);
+        }
+        return ordered(value);
+    }
+
+    /** The indexed form of a {@code double} or a {@code float}. */
+    public static long ordered(double value) {
+        // Negative doubles sort backward by their bits. Adding zero turns -0.0 into 0.0.
+        long bits = Double.doubleToLongBits(value + 0.0);
+        return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+    }
+
+    /** The reverse of {@link #ordered(double)}. */
+    public static double real(long ordered) {
+        return Double.longBitsToDouble(ordered < 0 ? ordered ^ Long.MAX_VALUE : ordered);
+    }
+
+    private static long millis(String path, String text, boolean roundUp) {
+        Matcher parts = DATE.matcher(text);
+        Long millis = parts.matches() ? calendarMillis(parts, roundUp) : null;
+        if (millis != null) {
+            return millis;
+        }
+        if (!text.matches("-?\\d{1,18}(\\.\\d+)?")) {
+            throw misfit(path, "date (ISO 8601, or milliseconds since 1970; date math is not supported)", text);
+        }
+        return whole(path, FieldType.DATE, text, Long.MAX_VALUE);
+    }
+
+    /** Rounding up fills the missing parts of the time of day with their last values. */
+    private static @Nullable Long calendarMillis(Matcher parts, boolean roundUp) {
+        String fraction = parts.group(7) != null ? parts.group(7) + "00" : roundUp ? "999" : "000";
+        try {
+            return LocalDateTime.of(
+                            part(parts, 1, 0),
+                            part(parts, 2, 1),
+                            part(parts, 3, 1),
+                            part(parts, 4, roundUp ? 23 : 0),
+                            part(parts, 5, roundUp ? 59 : 0),
+                            part(parts, 6, roundUp ? 59 : 0),
+                            Integer.parseInt(fraction.substring(0, 3)) * 1_000_000)
+                    .toInstant(parts.group(8) == null ? ZoneOffset.UTC : ZoneOffset.of(parts.group(8)))
+                    .toEpochMilli();
+        } catch (DateTimeException noSuchDay) {
+            return null;
+        }
+    }
+
+    private static int part(Matcher parts, int group, int otherwise) {
+        return parts.group(group) == null ? otherwise : Integer.parseInt(parts.group(group));
+    }
+
+    private static Failure misfit(String path, String expected, String text) {
+        String shown = text.length() > 60 ? text.substring(0, 60) + "..." : text;
+        return Failure.invalid("[" + path + "] needs a " + expected + ", not [" + shown + "]");
+    }
+}

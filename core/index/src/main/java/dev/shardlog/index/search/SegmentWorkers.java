@@ -1,0 +1,62 @@
+package dev.shardlog.index.search;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.TaskExecutor;
+import org.apache.lucene.util.IOSupplier;
+
+/**
+ * Shares the segments of a large search among its own thread and any that come to help. It waits only for those that
+ * have begun a segment, so a search on a busy node is no slower for having asked.
+ */
+public final class SegmentWorkers {
+    /** Adds what a segment has to one thread's result. Each thread gets its segments in their order. */
+    interface Job<R> {
+        void run(LeafReaderContext segment, R result) throws IOException;
+    }
+
+    private final TaskExecutor helpers;
+    private final int mostThreads;
+    private final int documentsPerThread;
+
+    /** @param helpers may drop a task, or run it late */
+    public SegmentWorkers(Executor helpers, int mostThreads, int documentsPerThread) {
+        this.helpers = new TaskExecutor(helpers);
+        this.mostThreads = mostThreads;
+        this.documentsPerThread = documentsPerThread;
+    }
+
+    int documentsPerThread() {
+        return documentsPerThread;
+    }
+
+    /** Returns a result for each thread that took part, and at least one. The job visits about {@code documents}. */
+    <R> List<R> run(List<LeafReaderContext> segments, long documents, IOSupplier<R> empty, Job<R> job)
+            throws IOException {
+        AtomicInteger next = new AtomicInteger();
+        List<R> results = new ArrayList<>();
+        Callable<Boolean> share = () -> {
+            R result;
+            // Lucene's collector managers are for one thread.
+            synchronized (results) {
+                if (next.get() >= segments.size() && !results.isEmpty()) {
+                    return false;
+                }
+                result = empty.get();
+                results.add(result);
+            }
+            for (int taken = next.getAndIncrement(); taken < segments.size(); taken = next.getAndIncrement()) {
+                job.run(segments.get(taken), result);
+            }
+            return true;
+        };
+        helpers.invokeAll(Collections.nCopies(Math.clamp(documents / documentsPerThread, 1, mostThreads), share));
+        return results;
+    }
+}

@@ -1,0 +1,31 @@
+package dev.shardlog.index.search;
+
+import dev.shardlog.query.model.Fuzziness;
+import dev.shardlog.query.model.Statistics;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.Term;
+
+/** What a {@link Translator} asks about the terms of an index. A {@link TermCounter} notes it, and {@link Scoring} answers. */
+interface Vocabulary {
+    /** The terms nearest to a word, nearest first. */
+    List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException;
+
+    /** How many documents have a term. Every term that gives a score must be asked about. */
+    long frequency(Term term) throws IOException;
+
+    /** The factor that makes a term score as if this many documents had it. */
+    float reweigh(Term term, long frequency);
+
+    /** Names a question about spellings, the same on every indexer. */
+    static String nameOf(Term word, Fuzziness fuzziness) {
+        return "%d %d %d %b %d %s"
+                .formatted(
+                        fuzziness.editsFor(word.text()),
+                        fuzziness.prefixLength(),
+                        fuzziness.maxExpansions(),
+                        fuzziness.transpositions(),
+                        word.field().length(),
+                        word);
+    }
+}

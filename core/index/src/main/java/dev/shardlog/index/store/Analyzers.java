@@ -1,0 +1,75 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Analysis;
+import dev.shardlog.index.segment.TextDraft;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.BytesRef;
+
+/** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
+public final class Analyzers {
+    private static final Analyzer ENGLISH = new EnglishAnalyzer();
+    private static final Analyzer STANDARD = new Analyzer() {
+        @Override
+        protected TokenStreamComponents createComponents(String field) {
+            StandardTokenizer words = new StandardTokenizer();
+            return new TokenStreamComponents(words, new LowerCaseFilter(words));
+        }
+    };
+
+    /** A word, and where it stands. Stop words leave gaps. */
+    public record Word(String text, int position) {}
+
+    private Analyzers() {}
+
+    static Analyzer of(Analysis analysis) {
+        return switch (analysis) {
+            case STANDARD -> STANDARD;
+            case ENGLISH -> ENGLISH;
+        };
+    }
+
+    /** Adds the text's words, and returns how many stop words follow the last. */
+    static int add(Analysis analysis, String text, TextDraft field) {
+        try (TokenStream tokens = of(analysis).tokenStream("", text)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                BytesRef word = term.getBytesRef();
+                field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
+            }
+            tokens.end();
+            return step.getPositionIncrement();
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    /** Stops at {@code most} words. */
+    public static List<Word> words(Analysis analysis, String text, int most) throws IOException {
+        List<Word> words = new ArrayList<>();
+        try (TokenStream tokens = of(analysis).tokenStream("", text)) {
+            CharTermAttribute term = tokens.addAttribute(CharTermAttribute.class);
+            PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
+            tokens.reset();
+            int position = -1;
+            while (words.size() < most && tokens.incrementToken()) {
+                position += step.getPositionIncrement();
+                words.add(new Word(term.toString(), position));
+            }
+            tokens.end();
+        }
+        return words;
+    }
+}

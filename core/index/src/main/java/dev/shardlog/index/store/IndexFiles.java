@@ -1,0 +1,42 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.index.files.CheckedFolder;
+import java.io.IOException;
+import java.util.Set;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+
+/** Checks and tidies the files in a partition's folder. */
+public final class IndexFiles {
+    /** The checksum is the one in the file's footer. Lucene never changes a file, so these three identify it. */
+    public record Identity(String name, long length, long checksum) {}
+
+    private IndexFiles() {}
+
+    /** Reads only the footer. */
+    static Identity identify(Directory folder, String name) throws IOException {
+        try (IndexInput in = folder.openInput(name, IOContext.READONCE)) {
+            return new Identity(name, in.length(), CodecUtil.retrieveChecksum(in));
+        }
+    }
+
+    /** Reads the whole file. */
+    public static boolean holds(CheckedFolder folder, Identity file) {
+        try {
+            return folder.verify(file.name()) == file.checksum() && folder.fileLength(file.name()) == file.length();
+        } catch (IOException absentOrDamaged) {
+            return false;
+        }
+    }
+
+    public static void keepOnly(Directory folder, Set<String> names) throws IOException {
+        for (String name : folder.listAll()) {
+            if (!names.contains(name) && !name.equals(IndexWriter.WRITE_LOCK_NAME)) {
+                folder.deleteFile(name);
+            }
+        }
+    }
+}

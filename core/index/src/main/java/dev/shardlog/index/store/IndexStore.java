@@ -1,0 +1,211 @@
+package dev.shardlog.index.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.segment.QuickCodec;
+import dev.shardlog.query.Partition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MergeScheduler;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.SnapshotDeletionPolicy;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.SearcherFactory;
+import org.apache.lucene.search.SearcherManager;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's Lucene index. One lane writes to it, and any may take a view. Each commit holds whole batches and
+ * records their positions, so it is a state that the log can be replayed from.
+ */
+public final class IndexStore {
+    private static final String OWNER = "owner";
+    private static final String POSITIONS = "positions";
+    private static final int FORMAT = 1;
+    private static final long LEAST_DRAFT_BYTES = 1 << 20;
+
+    /** A commit whose files stay until {@link #unpin}. */
+    public record Pin(IndexCommit commit, long[] positions, List<IndexFiles.Identity> files) {}
+
+    private final CheckedFolder folder;
+    private final String owner;
+    private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+    private final KeyFilters filters = new KeyFilters();
+    private final IndexWriter writer;
+    private final SearcherManager views;
+    private final long bufferBytes;
+    private long[] positions;
+
+    /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
+    private boolean torn;
+
+    /** Opens the folder's only commit, or starts an index if the folder is empty. */
+    public IndexStore(
+            CheckedFolder folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
+            throws IOException {
+        this.folder = folder;
+        this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
+        this.owner = ownerOf(clusterId, partition);
+        this.positions = DirectoryReader.indexExists(folder)
+                ? positionsOf(SegmentInfos.readLatestCommit(folder))
+                : new long[partition.shards().size()];
+        // Updates empty most segments within seconds, so copying them early, or into compound files, is wasted.
+        TieredMergePolicy policy = new TieredMergePolicy().setDeletesPctAllowed(45);
+        policy.setNoCFSRatio(0);
+        this.writer = new IndexWriter(
+                folder,
+                new IndexWriterConfig()
+                        .setCodec(new QuickCodec())
+                        .setIndexDeletionPolicy(pins)
+                        .setMergePolicy(policy)
+                        .setMergeScheduler(merges)
+                        .setMergedSegmentWarmer(filters::of)
+                        .setMaxFullFlushMergeWaitMillis(0)
+                        .setCommitOnClose(false)
+                        .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
+        try {
+            this.views = new SearcherManager(writer, new Filtering());
+        } catch (IOException | RuntimeException unreadable) {
+            // The writer's lock would keep the folder from being opened again.
+            IOUtils.closeWhileHandlingException(writer, folder);
+            throw unreadable;
+        }
+    }
+
+    /** Gives new segments their filters before a view shows them, so that the apply lane never waits for one. */
+    private final class Filtering extends SearcherFactory {
+        @Override
+        public IndexSearcher newSearcher(IndexReader reader, @Nullable IndexReader previous) throws IOException {
+            for (LeafReaderContext leaf : reader.leaves()) {
+                filters.of(leaf.reader());
+            }
+            return super.newSearcher(reader, previous);
+        }
+    }
+
+    /** Throws unless the newest commit is this partition's and every byte of it verifies. Deletes all else. */
+    public static void verify(CheckedFolder folder, String clusterId, Partition partition) throws IOException {
+        SegmentInfos commit = SegmentInfos.readLatestCommit(folder);
+        if (!ownerOf(clusterId, partition).equals(commit.getUserData().get(OWNER))) {
+            throw new IOException("the files are of " + commit.getUserData().get(OWNER));
+        }
+        Set<String> names = new HashSet<>(commit.files(true));
+        for (String name : names) {
+            folder.verify(name);
+        }
+        IndexFiles.keepOnly(folder, names);
+    }
+
+    private static String ownerOf(String clusterId, Partition partition) {
+        return "shardlog index " + FORMAT + ", cluster " + clusterId + ", shards " + partition.shards();
+    }
+
+    private static long[] positionsOf(SegmentInfos commit) {
+        return Arrays.stream(requireNonNull(commit.getUserData().get(POSITIONS)).split(","))
+                .mapToLong(Long::parseLong)
+                .toArray();
+    }
+
+    public CheckedFolder folder() {
+        return folder;
+    }
+
+    public long[] positions() {
+        return positions;
+    }
+
+    /** Indexes a batch, and makes it searchable. */
+    public void write(RefreshBatch batch) throws IOException {
+        torn = true;
+        writer.deleteDocuments(batch.changes().entrySet().stream()
+                .filter(entry -> entry.getValue().replaces())
+                .map(entry -> new Term(Schema.KEY, entry.getKey()))
+                .toArray(Term[]::new));
+        Drafter drafter = new Drafter();
+        for (Map.Entry<String, RefreshBatch.Change> entry : batch.changes().entrySet()) {
+            RefreshBatch.Change change = entry.getValue();
+            if (change.document() != null) {
+                drafter.add(entry.getKey(), change.shard(), change.mapping(), change.document());
+            }
+            if (drafter.draft().bytes() > bufferBytes) {
+                drafter.draft().addTo(writer);
+                drafter = new Drafter();
+            }
+        }
+        drafter.draft().addTo(writer);
+        for (RefreshBatch.Purge purge : batch.purges()) {
+            writer.deleteDocuments(purge.query());
+        }
+        views.maybeRefreshBlocking();
+        positions = batch.positions();
+        torn = false;
+    }
+
+    /** Returns the positions committed. */
+    public long[] commit() throws IOException {
+        if (torn) {
+            throw new IOException("the last batch was not written in full");
+        }
+        String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
+        writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text)).entrySet());
+        writer.commit();
+        return positions;
+    }
+
+    public Pin pin() throws IOException {
+        commit();
+        IndexCommit commit = pins.snapshot();
+        List<IndexFiles.Identity> files = new ArrayList<>();
+        for (String name : new TreeSet<>(commit.getFileNames())) {
+            files.add(IndexFiles.identify(folder, name));
+        }
+        return new Pin(commit, positions, files);
+    }
+
+    public void unpin(Pin pin) throws IOException {
+        pins.release(pin.commit());
+        writer.deleteUnusedFiles();
+    }
+
+    /** The newest view, which the caller must {@link #release}. */
+    public IndexSearcher acquire() throws IOException {
+        return views.acquire();
+    }
+
+    public Lookup lookupIn(IndexSearcher view) throws IOException {
+        return new Lookup(view.getIndexReader(), filters);
+    }
+
+    public static void release(IndexSearcher view) throws IOException {
+        view.getIndexReader().decRef();
+    }
+
+    /** Whether it is closed, or a failure has closed its writer. */
+    public boolean isDown() {
+        return !writer.isOpen() || writer.getTragicException() != null;
+    }
+
+    /** Drops what is not committed. Views that are still held fail from now on. */
+    public void close() {
+        IOUtils.closeWhileHandlingException(views, writer, folder);
+    }
+}

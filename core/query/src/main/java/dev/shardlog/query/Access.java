@@ -1,0 +1,91 @@
+package dev.shardlog.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.query.Searching.View;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What the clients of this package share: the metadata and the shards' tails, with one rule for retries. */
+final class Access {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
+
+    final Loop loop;
+    final Metadata metadata;
+    final Mappings mappings = new Mappings();
+
+    final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
+
+    Access(Loop loop, Metadata metadata, Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.tails = tails;
+    }
+
+    /** The latest state that this node has, if it shows a cluster with indexers. */
+    CompletableFuture<ClusterState> begin() {
+        ClusterState state = metadata.state();
+        if (!state.isCreated()) {
+            return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
+        }
+        return state.shard(0).replicas().isEmpty()
+                ? failedFuture(Failure.invalid("this cluster was created with no indexers, so it is a plain log with no"
+                        + " documents or search; read it with GET /_log/shards/N/records"))
+                : completedFuture(state);
+    }
+
+    /** Falls back on the latest state that this node has, so that an outage of the metadata stops no request. */
+    CompletableFuture<View> view() {
+        if (!metadata.reachable()) {
+            return completedFuture(new View(metadata.state(), false));
+        }
+        return loop.within(SYNC_PATIENCE, "reading the metadata", metadata.sync())
+                .handle((state, error) -> new View(metadata.state(), error == null));
+    }
+
+    /** Answers from a confirmed state, and tries again while that fails transiently. */
+    <T> CompletableFuture<T> read(Function<ClusterState, T> answer) {
+        return begin().thenCompose(ready -> persist(() -> metadata.sync().thenApply(answer)));
+    }
+
+    CompletableFuture<Map<Integer, Long>> tailsOf(List<Integer> shards) {
+        return persist(() -> tails.apply(shards).thenApply(found -> {
+            shards.forEach(shard -> tailIn(found, shard));
+            return found;
+        }));
+    }
+
+    static long tailIn(Map<Integer, Long> tails, int shard) {
+        Long tail = tails.get(shard);
+        if (tail == null) {
+            throw Failure.retryable("shard " + shard + " has no writer that can confirm its tail");
+        }
+        return tail;
+    }
+
+    <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {
+        return persist(ReplicaSelector.PATIENCE, attempt);
+    }
+
+    <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {
+        long startNs = loop.nowNs();
+        return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, patience), attempt);
+    }
+
+    /** For a commit that lost a race, and should be made again from a newer state. */
+    static ClusterState retryConflict(Throwable error) {
+        Failure failure = Failure.of(error);
+        throw failure.kind() == Failure.Kind.CONFLICT ? Failure.retryable(failure.getMessage()) : failure;
+    }
+}

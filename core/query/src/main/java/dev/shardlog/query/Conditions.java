@@ -1,0 +1,108 @@
+package dev.shardlog.query;
+
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What OpenSearch's document API asks of a write, beyond its {@link Op}. It travels as {@link Write#conditions}. A write
+ * that has conditions, even ones that always hold, follows OpenSearch's rules for versions and has its whole
+ * {@link Outcome} kept.
+ *
+ * <pre>
+ * | check: 1 | flags: 1 | number: 8 | term: 8 |      the last two only if the check compares them
+ * </pre>
+ *
+ * @param number the version or the seq_no that the check compares
+ * @param flags a sum of {@link #OR_CREATE} and the flags after it
+ */
+public record Conditions(Check check, long number, long term, int flags) {
+    /** Positions are never reused, so a seq_no needs no term to tell it from another. */
+    public static final long PRIMARY_TERM = 1;
+
+    /** A set on an absent document creates it. */
+    public static final int OR_CREATE = 1;
+    /** A set that would change no value leaves the version too. */
+    public static final int SKIP_NOOP = 2;
+    /** The outcome includes the document. */
+    public static final int WITH_SOURCE = 4;
+    /** The request has an idempotency key, so the outcome must last as long as that. */
+    public static final int KEYED = 8;
+
+    /** What must hold of the document. The order is stored. */
+    public enum Check {
+        NONE,
+        ABSENT,
+        SEQ_NO,
+        EXTERNAL,
+        EXTERNAL_GTE
+    }
+
+    private static final List<Check> CHECKS = List.of(Check.values());
+    private static final int SHORT_BYTES = 2;
+    private static final int LONG_BYTES = 18;
+
+    public boolean has(int flag) {
+        return (flags & flag) != 0;
+    }
+
+    public boolean isExternal() {
+        return check == Check.EXTERNAL || check == Check.EXTERNAL_GTE;
+    }
+
+    public byte[] encode() {
+        boolean compares = check == Check.SEQ_NO || isExternal();
+        ByteBuffer out = ByteBuffer.allocate(compares ? LONG_BYTES : SHORT_BYTES);
+        out.put((byte) CHECKS.indexOf(check)).put((byte) flags);
+        return (compares ? out.putLong(number).putLong(term) : out).array();
+    }
+
+    /** Null for a write that has none. */
+    public static @Nullable Conditions of(Write write) {
+        byte[] bytes = write.conditions();
+        if (bytes.length == 0) {
+            return null;
+        }
+        boolean compares = bytes.length == LONG_BYTES;
+        if ((!compares && bytes.length != SHORT_BYTES) || bytes[0] < 0 || bytes[0] >= CHECKS.size()) {
+            throw Failure.invalid("malformed conditions");
+        }
+        return new Conditions(
+                CHECKS.get(bytes[0]),
+                compares ? Bytes.getLong(bytes, 2) : 0,
+                compares ? Bytes.getLong(bytes, 10) : 0,
+                bytes[1]);
+    }
+
+    /**
+     * Why the write must not apply, or null if it may.
+     *
+     * @param version the document's, or that of its recent deletion, or else -1
+     */
+    public @Nullable String conflict(@Nullable Document document, long version) {
+        return switch (check) {
+            case NONE -> null;
+            case ABSENT -> document == null ? null : "document already exists (current version [" + version + "])";
+            case SEQ_NO ->
+                document != null && document.seqNo() == number && term == PRIMARY_TERM
+                        ? null
+                        : "required seqNo [" + number + "], primary term [" + term + "]. "
+                                + (document == null
+                                        ? "but no document was found"
+                                        : "current document has seqNo [" + document.seqNo() + "] and primary term ["
+                                                + PRIMARY_TERM + "]");
+            case EXTERNAL ->
+                version < number
+                        ? null
+                        : "current version [" + version + "] is higher or equal to the one provided [" + number + "]";
+            case EXTERNAL_GTE ->
+                version <= number
+                        ? null
+                        : "current version [" + version + "] is higher than the one provided [" + number + "]";
+        };
+    }
+}

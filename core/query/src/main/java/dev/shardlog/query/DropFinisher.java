@@ -1,0 +1,126 @@
+package dev.shardlog.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Finishes deletions: it logs a drop in every shard, and then retires the old mapping. The node that began one does
+ * this at once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
+ */
+final class DropFinisher {
+    private static final Duration PATROL = Duration.ofSeconds(3);
+    private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
+    private static final int SWEPT_VALUES = 4096;
+
+    private final Access access;
+    private final IndexClient.Log log;
+    private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
+    private Set<String> seenBefore = Set.of();
+
+    DropFinisher(Access access, IndexClient.Log log) {
+        this.access = access;
+        this.log = log;
+        access.loop.every(PATROL, this::patrol);
+    }
+
+    private void patrol() {
+        Set<String> seen =
+                new TreeSet<>(access.metadata.state().values(Names.CLEARING).keySet());
+        for (String key : seen) {
+            if (seenBefore.contains(key)) {
+                access.loop.detach(clear(key.substring(Names.CLEARING.length())));
+            }
+        }
+        seenBefore = seen;
+        sweep(access.metadata.state());
+    }
+
+    /** One attempt. It does nothing to a name that needs no clearing. */
+    CompletableFuture<Done> clear(String name) {
+        ClusterState state = access.metadata.state();
+        Stored clearing = state.values().get(Names.CLEARING + name);
+        if (clearing == null) {
+            return Done.now();
+        }
+        int generation = Names.of(state, name).generation() - 1;
+        String scope = Names.scope(name, generation);
+        CompletableFuture<Done> attempt = running.get(scope);
+        if (attempt == null) {
+            attempt = drop(
+                            Wire.decode(clearing.bytes(), ProducerId.class),
+                            name,
+                            generation,
+                            state.shards().size())
+                    .thenCompose(acks -> access.metadata
+                            .commit(finish(name, scope, clearing.version()))
+                            .exceptionally(Access::retryConflict))
+                    .thenApply(finished -> Done.DONE);
+            running.put(scope, attempt);
+            access.loop.after(attempt, () -> running.remove(scope));
+        }
+        return attempt;
+    }
+
+    /** All nodes send the drops as the same request, so that each is logged once. A second would do no harm. */
+    private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
+        List<Write> drops = Drops.of(name, generation, shards);
+        ProducerId ofName = new ProducerId(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
+        return log.append(ofName, 1, drops, APPEND_PATIENCE)
+                .exceptionallyCompose(error -> Failure.of(error).isTransient()
+                        ? failedFuture(error)
+                        : log.append(ProducerId.issue(access.loop), 1, drops, APPEND_PATIENCE));
+    }
+
+    /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
+    private Command.Put finish(String name, String scope, long clearingVersion) {
+        String guard = Mappings.INDEXES + scope;
+        long untilMicros = access.loop.wallMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        return new Command.Put(
+                Map.of(Names.CLEARING + name, clearingVersion),
+                access.metadata.state().values().containsKey(guard)
+                        ? Map.of(Names.RETIRED + scope, Wire.encode(untilMicros))
+                        : Map.of(),
+                List.of(Names.CLEARING + name));
+    }
+
+    /** Removes the retired mappings whose time is up. If another node is first, this commit loses and changes nothing. */
+    private void sweep(ClusterState state) {
+        Map<String, Long> expected = new TreeMap<>();
+        List<String> removals = new ArrayList<>();
+        state.values(Names.RETIRED).forEach((key, until) -> {
+            if (removals.size() < SWEPT_VALUES && Wire.decode(until.bytes(), Long.class) <= access.loop.wallMicros()) {
+                String scope = key.substring(Names.RETIRED.length());
+                String guard = Mappings.INDEXES + scope;
+                expected.put(guard, requireNonNull(state.values().get(guard)).version());
+                removals.addAll(List.of(key, guard));
+                removals.addAll(Mappings.storedFields(state, scope).keySet());
+            }
+        });
+        if (!removals.isEmpty()) {
+            access.loop.detach(access.metadata.commit(new Command.Put(expected, Map.of(), removals)));
+        }
+    }
+}

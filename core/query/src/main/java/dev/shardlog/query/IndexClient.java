@@ -1,0 +1,250 @@
+package dev.shardlog.query;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Indexes, their mappings and their aliases. It lives on a loop, its calls never throw, and each reflects every change
+ * completed before it. An {@code expression} is a list of names, aliases and patterns.
+ */
+public final class IndexClient {
+    /** Appends one numbered request, or fails transiently once {@code patience} is spent. */
+    public interface Log {
+        CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);
+    }
+
+    private final Access access;
+    private final DocumentClient documents;
+    private final DropFinisher clearer;
+
+    public IndexClient(DocumentClient documents, Log log) {
+        this.access = documents.access;
+        this.documents = documents;
+        this.clearer = new DropFinisher(access, log);
+    }
+
+    /** {@code PUT /INDEX}. */
+    public CompletableFuture<JsonReply> create(String index, byte[] request) {
+        return access.begin()
+                .thenCompose(ready -> {
+                    WriteRules.checkIndex(index);
+                    JsonNode json = Json.read(request);
+                    JsonNode aliases = json instanceof ObjectNode object && object.has("aliases")
+                            ? object.remove("aliases")
+                            : Json.object();
+                    Map<String, Field> fields = parseFields(json);
+                    return change(change -> {
+                        change.create(access.mappings, index, fields);
+                        Json.members("aliases", aliases)
+                                .forEach(alias -> change.addAlias(
+                                        alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
+                    });
+                })
+                .thenApply(done -> JsonReply.of(
+                        200, acknowledgement().put("shards_acknowledged", true).put("index", index)));
+    }
+
+    private static Map<String, Field> parseFields(JsonNode request) {
+        try {
+            return MappingJson.parse(request);
+        } catch (Failure refused) {
+            throw request.path("settings").isEmpty() ? refused.as("mapper_parsing_exception") : refused;
+        }
+    }
+
+    /** {@code DELETE /INDEX}. A write acknowledged before the call is deleted, and one sent after it starts anew. */
+    public CompletableFuture<JsonReply> delete(String list, boolean evenIfAbsent) {
+        return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
+                // An acknowledged write creates its index only when it is applied.
+                .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
+                .thenCompose(ready -> change(change -> plainNames(list).stream()
+                        .filter(index -> !evenIfAbsent
+                                || Names.isClearing(change.before(), index)
+                                || Names.isIndex(change.before(), index))
+                        .forEach(change::delete)))
+                .thenApply(done -> JsonReply.of(200, acknowledgement()));
+    }
+
+    static List<String> plainNames(String list) {
+        List<String> names = Names.parts(list);
+        if (names.stream().anyMatch(name -> name.contains("*"))) {
+            throw Failure.invalid("deleting by a pattern, such as [" + list + "], is not supported; name each index");
+        }
+        return names;
+    }
+
+    /** {@code GET /INDEX}. */
+    public CompletableFuture<JsonReply> describe(String expression) {
+        return access.read(state -> {
+            Map<String, ObjectNode> aliases = AliasJson.render(state, List.of("*"));
+            return byIndex(state, expression, (mapping, json) -> {
+                json.set("aliases", aliases.getOrDefault(mapping.name(), Json.object()));
+                json.set("mappings", MappingJson.render(mapping));
+                json.putObject("settings")
+                        .putObject("index")
+                        .put("number_of_shards", Integer.toString(state.shards().size()))
+                        .put(
+                                "number_of_replicas",
+                                Integer.toString(state.shard(0).replicas().size() - 1))
+                        .put("provided_name", mapping.name());
+            });
+        });
+    }
+
+    /** {@code GET /INDEX/_mapping}. */
+    public CompletableFuture<JsonReply> mapping(String expression) {
+        return access.read(state ->
+                byIndex(state, expression, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
+    }
+
+    private JsonReply byIndex(ClusterState state, String expression, BiConsumer<Mapping, ObjectNode> render) {
+        ObjectNode json = Json.object();
+        access.mappings
+                .resolveAll(state, expression)
+                .forEach(mapping -> render.accept(mapping, json.putObject(mapping.name())));
+        return JsonReply.of(200, json);
+    }
+
+    /** {@code PUT /INDEX/_mapping}. It adds fields, and refuses to change one. */
+    public CompletableFuture<JsonReply> extend(String name, byte[] request) {
+        return access.begin()
+                .thenCompose(ready -> {
+                    Map<String, Field> fields = parseFields(Json.object().set("mappings", Json.read(request)));
+                    return access.persist(
+                            () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields)));
+                })
+                .thenApply(state -> JsonReply.of(200, acknowledgement()));
+    }
+
+    private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {
+        Mapping mapping = access.mappings.resolve(state, name);
+        int added = 0;
+        for (Map.Entry<String, Field> field : fields.entrySet()) {
+            Field known = mapping.fields().get(field.getKey());
+            if (known == null) {
+                added++;
+            } else if (!known.equals(field.getValue())) {
+                throw Failure.invalid("mapper [" + field.getKey() + "] cannot be changed"
+                        + (known.type() == field.getValue().type()
+                                ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"
+                                : " from type [" + known.type().label() + "] to ["
+                                        + field.getValue().type().label() + "]"));
+            }
+        }
+        if (mapping.fields().size() + added > Mapping.MAX_FIELDS) {
+            throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
+        }
+        return added == 0
+                ? completedFuture(state)
+                : access.metadata
+                        .commit(access.mappings.extend(state, mapping.index(), fields))
+                        .exceptionally(Access::retryConflict);
+    }
+
+    /** {@code POST /_aliases}. All of its actions take effect at one moment, or none does. */
+    public CompletableFuture<JsonReply> changeAliases(byte[] request) {
+        return acknowledged(change -> AliasJson.applyActions(Json.read(request), change));
+    }
+
+    /** {@code PUT /INDEX/_alias/NAME}. */
+    public CompletableFuture<JsonReply> addAlias(String expression, String alias, byte[] request) {
+        return acknowledged(change -> Names.indexes(change.before(), expression)
+                .forEach(index -> change.addAlias(alias, AliasJson.parseOptions(index, Json.read(request)))));
+    }
+
+    /** {@code DELETE /INDEX/_alias/NAME}. */
+    public CompletableFuture<JsonReply> removeAliases(String expression, String aliases) {
+        return acknowledged(change -> {
+            if (!AliasJson.remove(Names.indexes(change.before(), expression), aliases, change)) {
+                throw AliasJson.missing(List.of(aliases));
+            }
+        });
+    }
+
+    /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
+    public CompletableFuture<JsonReply> aliases(String expression, @Nullable String names) {
+        return access.read(state -> {
+            List<String> patterns = Names.parts(requireNonNullElse(names, "*"));
+            Map<String, ObjectNode> aliases = AliasJson.render(state, patterns);
+            Set<String> missing = new TreeSet<>(patterns);
+            missing.removeIf(pattern -> pattern.contains("*"));
+            ObjectNode json = Json.object();
+            for (Mapping mapping : access.mappings.resolveAll(state, expression)) {
+                ObjectNode found = aliases.getOrDefault(mapping.name(), Json.object());
+                if (names == null || !found.isEmpty()) {
+                    json.putObject(mapping.name()).set("aliases", found);
+                    missing.removeAll(found.propertyNames());
+                }
+            }
+            if (missing.isEmpty()) {
+                return JsonReply.of(200, json);
+            }
+            String error = (missing.size() == 1 ? "alias [" : "aliases [") + String.join(",", missing) + "] missing";
+            return JsonReply.of(404, json.put("error", error).put("status", 404));
+        });
+    }
+
+    private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
+        return access.begin()
+                .thenCompose(ready -> change(plan))
+                .thenApply(done -> JsonReply.of(200, acknowledgement()));
+    }
+
+    /** Plans against a fresh state until a plan commits, and then clears the names whose generation it ended. */
+    private CompletableFuture<?> change(Consumer<NameChange> plan) {
+        List<Command.Put> tried = new ArrayList<>();
+        return access.persist(() -> access.metadata.sync().thenCompose(state -> {
+                    if (!tried.isEmpty() && NameChange.hasLanded(tried.getLast(), state)) {
+                        return completedFuture(state);
+                    }
+                    NameChange change = new NameChange(state);
+                    plan.accept(change);
+                    tried.add(change.command(ProducerId.issue(access.loop)));
+                    return access.metadata.commit(tried.getLast()).exceptionally(Access::retryConflict);
+                }))
+                .thenCompose(state -> Futures.all(tried.getLast().writes().keySet().stream()
+                        .filter(key -> key.startsWith(Names.CLEARING))
+                        .map(key -> clear(key.substring(Names.CLEARING.length())))
+                        .toList()));
+    }
+
+    private CompletableFuture<Done> clear(String name) {
+        return access.persist(() -> clearer.clear(name)).exceptionally(error -> {
+            throw Failure.unknown(
+                    "the change is stored, and [" + name + "] will be gone once every shard takes writes: "
+                            + Failure.of(error).getMessage());
+        });
+    }
+
+    private static ObjectNode acknowledgement() {
+        return Json.object().put("acknowledged", true);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.shardlog.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a write did, which only applying it can tell. Its kind is the same on every replica.
+ *
+ * <pre>
+ * | kind: 1 | version: 8 | seq_no: 8 | detail size: 4 | detail |
+ * </pre>
+ *
+ * @param detail in UTF-8: the reason of a refusal, or the source if the write's conditions asked for it
+ */
+public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
+    /** The order is stored. */
+    public enum Kind {
+        CREATED,
+        UPDATED,
+        DELETED,
+        NOOP,
+        /** There was no document to change or delete. */
+        NOT_FOUND,
+        /** Its conditions did not hold. */
+        CONFLICT,
+        /** It does not fit the mapping or a limit. */
+        REJECTED,
+        NO_INDEX,
+        /** It had no conditions and was not refused, so no more was kept. */
+        ACCEPTED,
+        /** It was applied, but the replica no longer knows to what effect. */
+        FORGOTTEN
+    }
+
+    public static final byte[] NO_DETAIL = {};
+    public static final Outcome ACCEPTED = new Outcome(Kind.ACCEPTED, 0, 0, NO_DETAIL);
+    public static final Outcome FORGOTTEN = new Outcome(Kind.FORGOTTEN, 0, 0, NO_DETAIL);
+
+    private static final List<Kind> KINDS = List.of(Kind.values());
+    private static final int HEADER_BYTES = 21;
+    private static final int MAX_REASON_CHARS = 1024;
+
+    public static Outcome refused(Kind kind, String reason) {
+        return new Outcome(
+                kind,
+                0,
+                0,
+                reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)).getBytes(UTF_8));
+    }
+
+    public boolean isKnown() {
+        return kind != Kind.FORGOTTEN;
+    }
+
+    public boolean isRefusal() {
+        return kind == Kind.CONFLICT || kind == Kind.REJECTED || kind == Kind.NO_INDEX;
+    }
+
+    public String reason() {
+        return new String(detail, UTF_8);
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
+    public static byte[] encode(List<Outcome> outcomes) {
+        ByteBuffer out = ByteBuffer.allocate(outcomes.stream()
+                .mapToInt(outcome -> HEADER_BYTES + outcome.detail.length)
+                .sum());
+        for (Outcome outcome : outcomes) {
+            out.put((byte) outcome.kind.ordinal()).putLong(outcome.version).putLong(outcome.seqNo);
+            out.putInt(outcome.detail.length).put(outcome.detail);
+        }
+        return out.array();
+    }
+
+    public static List<Outcome> decode(byte[] bytes) {
+        List<Outcome> outcomes = new ArrayList<>(bytes.length / HEADER_BYTES);
+        for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining(); ) {
+            Kind kind = KINDS.get(in.get());
+            long version = in.getLong();
+            long seqNo = in.getLong();
+            int size = in.getInt();
+            byte[] detail = size == 0 ? NO_DETAIL : new byte[size];
+            in.get(detail);
+            outcomes.add(new Outcome(kind, version, seqNo, detail));
+        }
+        return outcomes;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.shardlog.query;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks replicas what acknowledged writes did: one message for all the shards that have the same replicas. */
+final class OutcomeFinder {
+    /** A replica applies only as fast as it indexes, so this wait is also what paces a bulk load. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final Access access;
+    private final ReplicaSelector replicas;
+
+    OutcomeFinder(Access access, Network network) {
+        this.access = access;
+        this.replicas = new ReplicaSelector(access.loop, network, access.metadata);
+    }
+
+    /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
+    CompletableFuture<List<Outcome>> find(List<Ack> acks) {
+        Outcome[] outcomes = new Outcome[acks.size()];
+        Arrays.fill(outcomes, Outcome.FORGOTTEN);
+        List<CompletableFuture<Done>> asked = new ArrayList<>();
+        for (Question question : questions(acks)) {
+            asked.add(access.persist(PATIENCE, () -> replicas.any(question.replicas, again -> question.request))
+                    .thenCompose(
+                            answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0))
+                    .exceptionally(error -> unanswered(error, Done.DONE)));
+        }
+        return Futures.all(asked).thenApply(done -> Arrays.asList(outcomes));
+    }
+
+    /** Completes once some replica of each shard has applied these writes. */
+    CompletableFuture<Done> awaitApplied(List<Ack> acks) {
+        return Futures.all(questions(acks).stream()
+                        .map(question -> replicas.any(question.replicas, again -> question.request))
+                        .toList())
+                .thenApply(answers -> Done.DONE);
+    }
+
+    /** A replica that restarted from files past a write never saw it, but another may have, or may be about to. */
+    private CompletableFuture<Done> askEach(Question question, Outcome[] outcomes, int next) {
+        if (next == question.replicas.size()) {
+            return Done.now();
+        }
+        return replicas.any(List.of(question.replicas.get(next)), again -> question.request)
+                .thenApply(answer -> question.take(answer, outcomes))
+                .exceptionally(error -> unanswered(error, false))
+                .thenCompose(whole -> whole ? Done.now() : askEach(question, outcomes, next + 1));
+    }
+
+    /** Lets an error that is no {@link Failure} through. */
+    private static <T> T unanswered(Throwable error, T instead) {
+        var _ = Failure.of(error);
+        return instead;
+    }
+
+    /** @param places for each outcome of the answer, its place among the acks */
+    private record Question(List<String> replicas, IndexerMessages.GetOutcomes request, List<Integer> places) {
+        /** Returns whether every outcome is known now. */
+        boolean take(IndexerMessages.Outcomes answer, Outcome[] into) {
+            List<Outcome> outcomes = Outcome.decode(answer.encoded());
+            boolean whole = true;
+            for (int i = 0; i < outcomes.size(); i++) {
+                int place = places.get(i);
+                into[place] = into[place].isKnown() ? into[place] : outcomes.get(i);
+                whole &= into[place].isKnown();
+            }
+            return whole;
+        }
+    }
+
+    private List<Question> questions(List<Ack> acks) {
+        ClusterState state = access.metadata.state();
+        Map<Integer, List<Integer>> byPartition = new TreeMap<>();
+        for (int place = 0; place < acks.size(); place++) {
+            byPartition
+                    .computeIfAbsent(state.shard(acks.get(place).shard()).partition(), id -> new ArrayList<>())
+                    .add(place);
+        }
+        Map<List<String>, Question> questions = new LinkedHashMap<>();
+        byPartition.forEach((id, places) -> {
+            Question question = questions.computeIfAbsent(
+                    state.shard(acks.get(places.getFirst()).shard()).replicas().stream()
+                            .sorted()
+                            .toList(),
+                    names ->
+                            new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>()), new ArrayList<>()));
+            question.places.addAll(places);
+            question.request
+                    .partitions()
+                    .add(new IndexerMessages.Places(
+                            places.stream()
+                                    .mapToInt(place -> acks.get(place).shard())
+                                    .toArray(),
+                            places.stream()
+                                    .mapToLong(place -> acks.get(place).position())
+                                    .toArray()));
+        });
+        return List.copyOf(questions.values());
+    }
+}

@@ -1,0 +1,104 @@
+package dev.shardlog.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The way to the indexers. It lives on a loop, and its calls never throw. They fail transiently when some shard cannot be covered. */
+public final class SearchClient {
+    private final Access access;
+    private final ReplicaSelector indexers;
+    private final Scatter scatter;
+    private final Searching searching;
+    private final DocumentClient documents;
+
+    /** @param tails {@code LogReader::tails} */
+    public SearchClient(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+        this.access = new Access(loop, metadata, tails);
+        this.indexers = new ReplicaSelector(loop, network, metadata);
+        this.scatter = new Scatter(loop, network, metadata);
+        this.searching = new Searching(access, scatter);
+        this.documents = new DocumentClient(access, network);
+    }
+
+    public DocumentClient documents() {
+        return documents;
+    }
+
+    /** {@code POST /INDEX/_refresh}. Every later search reflects every write acknowledged before the call. */
+    public CompletableFuture<JsonReply> refresh(String expression) {
+        return access.begin()
+                .thenCompose(state -> access.tailsOf(state.shardNumbers()))
+                .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
+                .thenCompose(scatter::touch)
+                // Only now is an index that those writes created sure to be in the metadata.
+                .thenCompose(searchable -> access.read(state -> {
+                    var _ = access.mappings.resolveAll(state, expression);
+                    ObjectNode json = Json.object();
+                    putShards(json, state);
+                    return JsonReply.of(200, json);
+                }));
+    }
+
+    /** {@code _search} and {@code _count}. */
+    public Searching searching() {
+        return searching;
+    }
+
+    /** Has every replica of a shard hash its documents at one position, at or past the shard's present tail. */
+    public CompletableFuture<JsonReply> digest(int shard) {
+        return access.begin().thenCompose(state -> {
+            List<String> replicas = state.shard(shard).replicas();
+            return access.persist(() -> access.tailsOf(List.of(shard))
+                    .thenCompose(found -> askAll(replicas, new IndexerMessages.HoldShard(shard))
+                            .thenApply(held -> Math.max(Collections.max(held), requireNonNull(found.get(shard)))))
+                    .thenCompose(position -> askAll(replicas, new IndexerMessages.DigestShard(shard, position))
+                            .thenApply(digests -> render(shard, position, replicas, digests))));
+        });
+    }
+
+    private static JsonReply render(
+            int shard, long position, List<String> replicas, List<IndexerMessages.Digest> digests) {
+        ObjectNode json = Json.object()
+                .put("shard", shard)
+                .put("agree", digests.stream().distinct().count() == 1);
+        for (int i = 0; i < replicas.size(); i++) {
+            json.withArrayProperty("replicas")
+                    .addObject()
+                    .put("indexer", replicas.get(i))
+                    .put("position", position)
+                    .put("documents", digests.get(i).documents())
+                    .put("digest", digests.get(i).hash());
+        }
+        return JsonReply.of(200, json);
+    }
+
+    private <R> CompletableFuture<List<R>> askAll(List<String> replicas, Request<R> request) {
+        return Futures.all(
+                replicas.stream().map(name -> indexers.call(name, request)).toList());
+    }
+
+    static ObjectNode putShards(ObjectNode json, ClusterState state) {
+        int shards = state.shards().size();
+        return json.putObject("_shards")
+                .put("total", shards)
+                .put("successful", shards)
+                .put("failed", 0);
+    }
+}

@@ -1,0 +1,209 @@
+package dev.shardlog.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.AggregationMerger;
+import dev.shardlog.query.model.Search;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs {@code _search} and {@code _count}: parses the request, scatters it, and words the answer. It lives on a loop. */
+public final class Searching {
+    /** A guess at the work of merging and wording a hit, besides its source. */
+    private static final int BYTES_PER_HIT = 64;
+
+    private static final int PLANS = 3;
+
+    /** A state of the metadata, and whether it is known to reflect all that happened before the request. */
+    record View(ClusterState state, boolean confirmed) {}
+
+    /** A request, as parsed for these indexes, and what the indexers found for it. */
+    private record Found<T>(T request, List<IndexerMessages.Part> parts) {}
+
+    /** A request that has been sent before its state was confirmed. */
+    private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
+
+    private record Plan<T>(View view, T request, List<IndexerMessages.Part> parts) {}
+
+    private record Answer(JsonReply reply, boolean last) {}
+
+    private final Access access;
+    private final Loop loop;
+    private final Scatter scatter;
+    private final Offload offload;
+
+    /** Where refreshes follow each other closely, sending searches early would only send them twice. */
+    private boolean guessesHold = true;
+
+    Searching(Access access, Scatter scatter) {
+        this.access = access;
+        this.loop = access.loop;
+        this.scatter = scatter;
+        this.offload = new Offload(loop);
+    }
+
+    /** @param indexes a list of names, aliases and patterns */
+    public CompletableFuture<JsonReply> count(String indexes, SearchParameters parameters, byte[] body) {
+        return replanning(
+                PLANS,
+                () -> new Run<>(indexes, parameters, body, SearchRequest::parseCount, search -> search)
+                        .start()
+                        .thenApply(plan ->
+                                reply(Json.object().put("count", SearchRequest.total(plan.parts())), plan.view())));
+    }
+
+    /** @param indexes a list of names, aliases and patterns */
+    public CompletableFuture<JsonReply> search(String indexes, SearchParameters parameters, byte[] body) {
+        long startNs = loop.nowNs();
+        return replanning(PLANS, () -> search(indexes, parameters, body, startNs));
+    }
+
+    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. */
+    private static CompletableFuture<JsonReply> replanning(int plans, Supplier<CompletableFuture<JsonReply>> run) {
+        return run.get().exceptionallyCompose(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() != Failure.Kind.GONE) {
+                throw failure;
+            }
+            if (plans == 1) {
+                throw Failure.retryable(failure.getMessage());
+            }
+            return replanning(plans - 1, run);
+        });
+    }
+
+    private CompletableFuture<JsonReply> search(
+            String indexes, SearchParameters parameters, byte[] body, long startNs) {
+        Run<SearchRequest> run = new Run<>(indexes, parameters, body, SearchRequest::parse, SearchRequest::search);
+        return run.start().thenCompose(plan -> {
+            Search search = plan.request().search();
+            return word(plan, plan.parts(), parameters, startNs)
+                    .thenCompose(first -> first.last()
+                            ? completedFuture(first)
+                            : scatter.search(plan.view().state(), search.thoroughly(), parameters.preference())
+                                    .thenCompose(parts -> word(plan, parts, parameters, startNs))
+                                    .exceptionally(error -> {
+                                        // If so many buckets pass a limit, the first answer stands, with its error
+                                        // bounds.
+                                        Failure failure = Failure.of(error);
+                                        if (failure.isTransient() || failure.kind() == Failure.Kind.GONE) {
+                                            throw failure;
+                                        }
+                                        return first;
+                                    }))
+                    .thenApply(Answer::reply);
+        });
+    }
+
+    private CompletableFuture<Answer> word(
+            Plan<SearchRequest> plan, List<IndexerMessages.Part> parts, SearchParameters parameters, long startNs) {
+        Search search = plan.request().search();
+        long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
+        return offload.run(workOf(search, parts), () -> {
+            ObjectNode json = Json.object().put("took", took).put("timed_out", false);
+            json.set("hits", plan.request().hits(parts));
+            AggregationMerger merger = new AggregationMerger(parameters.typedKeys());
+            if (!search.aggregations().isEmpty()) {
+                merger.write(
+                        json.putObject("aggregations"),
+                        search.aggregations(),
+                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
+            }
+            return new Answer(reply(json, plan.view()), !merger.isImprovable());
+        });
+    }
+
+    /** Sources are only copied, which is some ten times cheaper than parsing. A histogram can grow from nothing. */
+    private static long workOf(Search search, List<IndexerMessages.Part> parts) {
+        return search.aggregations().isEmpty()
+                ? parts.stream()
+                        .flatMap(part -> part.best().stream())
+                        .mapToLong(hit -> BYTES_PER_HIT + hit.document().source().length / 16)
+                        .sum()
+                : Long.MAX_VALUE;
+    }
+
+    private static JsonReply reply(ObjectNode json, View view) {
+        SearchClient.putShards(json, view.state()).put("skipped", 0);
+        return JsonReply.of(200, view.confirmed() ? json : json.put("unconfirmed", true));
+    }
+
+    /**
+     * Sends one request to the indexers, by the state that this node has, while the metadata confirms that state. The
+     * answer stands if the confirmed state would have led to the same request.
+     */
+    private final class Run<T> {
+        private final String names;
+        private final SearchParameters parameters;
+        private final byte[] body;
+        private final BiFunction<List<Mapping>, JsonNode, T> parse;
+        private final Function<T, Search> searchOf;
+
+        Run(
+                String names,
+                SearchParameters parameters,
+                byte[] body,
+                BiFunction<List<Mapping>, JsonNode, T> parse,
+                Function<T, Search> searchOf) {
+            this.names = names;
+            this.parameters = parameters;
+            this.body = body;
+            this.parse = parse;
+            this.searchOf = searchOf;
+        }
+
+        CompletableFuture<Plan<T>> start() {
+            return access.begin().thenCompose(known -> {
+                CompletableFuture<View> confirmed = access.view();
+                Guess<T> guess = guessesHold ? guess(known) : null;
+                return confirmed.thenCompose(view -> {
+                    guessesHold = Scatter.isAlike(known, view.state());
+                    List<Mapping> indexes = access.mappings.resolveAll(view.state(), names);
+                    CompletableFuture<Found<T>> answer =
+                            guessesHold && guess != null && guess.indexes().equals(indexes)
+                                    ? guess.found()
+                                    : find(view.state(), indexes);
+                    return answer.thenApply(found -> new Plan<>(view, found.request(), found.parts()));
+                });
+            });
+        }
+
+        private @Nullable Guess<T> guess(ClusterState known) {
+            try {
+                List<Mapping> indexes = access.mappings.resolveAll(known, names);
+                return new Guess<>(indexes, find(known, indexes));
+            } catch (Failure perhapsOutdated) {
+                return null;
+            }
+        }
+
+        private CompletableFuture<Found<T>> find(ClusterState state, List<Mapping> indexes) {
+            if ((long) body.length * indexes.size() > SearchRequest.MAX_BYTES) {
+                throw new Failure(
+                        Failure.Kind.TOO_LARGE,
+                        "a search may have " + SearchRequest.MAX_BYTES
+                                + " bytes, counted once for each of its indexes");
+            }
+            // A pattern is tried on every field.
+            long work = indexes.stream()
+                    .mapToLong(mapping -> body.length + 8L * mapping.fields().size())
+                    .sum();
+            return offload.run(work, () -> parse.apply(indexes, parameters.over(Json.read(body))))
+                    .thenCompose(request -> scatter.search(state, searchOf.apply(request), parameters.preference())
+                            .thenApply(parts -> new Found<>(request, parts)));
+        }
+    }
+}

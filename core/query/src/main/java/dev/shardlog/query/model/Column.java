@@ -1,0 +1,99 @@
+package dev.shardlog.query.model;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.runtime.Failure;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A field to sort or aggregate by, with one type for all the indexes of a search.
+ *
+ * @param type null if none of them has the field
+ */
+public record Column(String path, @Nullable FieldType type) {
+    private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
+
+    static Column find(List<Mapping> mappings, String path) {
+        if (Mapping.isReserved(path)) {
+            throw Failure.invalid("sorting or aggregating by [" + path + "] is not supported");
+        }
+        FieldType common = null;
+        for (Mapping mapping : mappings) {
+            Field field = mapping.searchable(path);
+            if (field == null || field.type() == FieldType.OBJECT) {
+                continue;
+            }
+            if (!field.docValues()) {
+                throw Failure.invalid("cannot sort or aggregate by [" + path + "], which "
+                        + (field.type() == FieldType.TEXT ? "is text; use a keyword field" : "has no doc values"));
+            }
+            common = common == null || common == field.type() ? field.type() : widen(path, common, field.type());
+        }
+        return new Column(path, common);
+    }
+
+    private static FieldType widen(String path, FieldType one, FieldType other) {
+        List<FieldType> both = List.of(one, other);
+        if (List.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE)
+                .containsAll(both)) {
+            return FieldType.LONG;
+        }
+        if (List.of(FieldType.DOUBLE, FieldType.FLOAT).containsAll(both)) {
+            return FieldType.DOUBLE;
+        }
+        throw Failure.invalid(
+                "[" + path + "] is a " + one.label() + " in one index and a " + other.label() + " in another");
+    }
+
+    /** Whether its numbers have fractions. */
+    public boolean isReal() {
+        return type == FieldType.DOUBLE || type == FieldType.FLOAT;
+    }
+
+    /** Whether its keys are terms. A boolean's are the numbers 0 and 1. */
+    public boolean hasTerms() {
+        return type == null || type == FieldType.KEYWORD;
+    }
+
+    /** What one of its numbers is worth. */
+    public double valueOf(long number) {
+        return isReal() ? Values.real(number) : (double) number;
+    }
+
+    Key parse(String text) {
+        return switch (type) {
+            case null -> Key.of(text);
+            case KEYWORD -> Key.of(text);
+            case BOOLEAN -> Key.of(text.equals("1") || (!text.equals("0") && Values.truth(path, text)) ? 1 : 0);
+            case FLOAT, DOUBLE -> Key.of(Values.number(path, type, text));
+            default -> Key.of(Values.number(path, type == FieldType.DATE ? type : FieldType.LONG, text));
+        };
+    }
+
+    JsonNode render(Key key) {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        return key.term() != null
+                ? nodes.stringNode(key.term())
+                : isReal() ? nodes.numberNode(Values.real(key.number())) : nodes.numberNode(key.number());
+    }
+
+    /** Adds the readable form of a date or a boolean. */
+    void putReadable(ObjectNode json, String name, long number) {
+        if (type == FieldType.DATE) {
+            json.put(name + "_as_string", DATE.format(Instant.ofEpochMilli(number)));
+        } else if (type == FieldType.BOOLEAN) {
+            json.put(name + "_as_string", String.valueOf(number != 0));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package dev.shardlog.query.model;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/**
+ * One level of the order of hits.
+ *
+ * @param column for a score, a float; for an id, a keyword
+ * @param greatest whether a document with several values is placed by its greatest
+ * @param missing the number of a document that has none; for terms, only its sign counts
+ */
+public record SortOrder(By by, Column column, boolean descending, boolean greatest, long missing) {
+    private static final int MAX_LEVELS = 16;
+
+    public enum By {
+        SCORE,
+        ID,
+        COLUMN
+    }
+
+    enum Direction {
+        ASC,
+        DESC
+    }
+
+    private enum Mode {
+        MIN,
+        MAX
+    }
+
+    /** Empty if hits go by falling score alone. */
+    public static List<SortOrder> parse(List<Mapping> mappings, JsonNode json) {
+        List<SortOrder> levels = new ArrayList<>();
+        for (JsonNode level : Json.elements(json)) {
+            JsonNode fields = level.isString() ? Json.object().set(level.asString(), Json.object()) : level;
+            for (Map.Entry<String, JsonNode> field : Json.members("sort", fields)) {
+                if (levels.size() == MAX_LEVELS) {
+                    throw Failure.invalid("[sort] may have at most " + MAX_LEVELS + " levels");
+                }
+                levels.add(parse(mappings, field.getKey(), Json.longForm(field.getValue(), "order")));
+            }
+        }
+        return levels.size() == 1 && levels.getFirst().isBestFirst() ? List.of() : levels;
+    }
+
+    private static SortOrder parse(List<Mapping> mappings, String path, JsonNode options) {
+        boolean score = path.equals("_score");
+        boolean descending = Json.choice(options, "order", score ? Direction.DESC : Direction.ASC) == Direction.DESC;
+        if (score || path.equals("_id")) {
+            Json.allow(path, options, "order");
+            Column column = new Column(path, score ? FieldType.FLOAT : FieldType.KEYWORD);
+            return new SortOrder(score ? By.SCORE : By.ID, column, descending, false, 0);
+        }
+        if (path.equals("_doc")
+                || path.equals("_script")
+                || path.equals("_geo_distance")
+                || path.equals("_shard_doc")) {
+            throw Failure.invalid("sorting by [" + path + "] is not supported");
+        }
+        Json.allow("sort", options, "order", "mode", "missing", "unmapped_type");
+        Column column = Column.find(mappings, path);
+        FieldType unmapped = Json.choice(options, "unmapped_type", FieldType.OBJECT);
+        if (column.type() == null) {
+            if (!Field.of(unmapped).docValues() && !mappings.isEmpty()) {
+                throw Failure.invalid("no mapping found for [" + path + "] to sort by; see [unmapped_type]");
+            }
+            column = new Column(path, Field.of(unmapped).docValues() ? unmapped : FieldType.KEYWORD);
+        }
+        boolean greatest = Json.choice(options, "mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
+        String missing = options.has("missing") ? Json.scalar("missing", options.get("missing")) : "_last";
+        return new SortOrder(By.COLUMN, column, descending, greatest, missingOf(column, missing, descending));
+    }
+
+    private static long missingOf(Column column, String missing, boolean descending) {
+        if (!missing.equals("_last") && !missing.equals("_first")) {
+            if (column.hasTerms() || column.type() == FieldType.BOOLEAN) {
+                throw Failure.invalid("[missing] of [" + column.path() + "] must be _first or _last");
+            }
+            return column.parse(missing).number();
+        }
+        boolean high = missing.equals("_last") != descending;
+        return switch (requireNonNull(column.type())) {
+            case FLOAT, DOUBLE -> Values.ordered(high ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
+            case INTEGER, SHORT, BYTE, BOOLEAN -> high ? Integer.MAX_VALUE : Integer.MIN_VALUE;
+            default -> high ? Long.MAX_VALUE : Long.MIN_VALUE;
+        };
+    }
+
+    boolean isBestFirst() {
+        return by == By.SCORE && descending;
+    }
+
+    /** Reads back what {@link #render} wrote. */
+    public Key parseAfter(JsonNode json) {
+        if (json.isNull() && column.hasTerms() && by == By.COLUMN) {
+            return Key.of(missing);
+        }
+        String text = Json.scalar("search_after", json);
+        if (column.isReal() && text.matches("-?Infinity")) {
+            return Key.ofReal(Double.parseDouble(text));
+        }
+        return (column.type() == FieldType.BOOLEAN || column.type() == FieldType.DATE) && json.isNumber()
+                ? Key.of(Values.number("search_after", FieldType.LONG, text))
+                : column.parse(text);
+    }
+
+    public JsonNode render(Key key) {
+        if (column.hasTerms() && key.term() == null) {
+            return JsonNodeFactory.instance.nullNode();
+        }
+        return column.type() == FieldType.FLOAT
+                ? JsonNodeFactory.instance.numberNode((float) Values.real(key.number()))
+                : column.render(key);
+    }
+
+    /** A missing term is the number {@link #missing}, which is beyond the 0 that goes with every term. */
+    public int compare(Key one, Key other) {
+        return descending ? other.compareTo(one) : one.compareTo(other);
+    }
+}
