@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -54,7 +55,7 @@ public final class FolderDisk implements Disk {
     @Override
     public File open(String name) throws IOException {
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE), 1);
+            return new OpenFile(name, FileChannel.open(path(name), CREATE, READ, WRITE), 1);
         } catch (IOException error) {
             throw unlessFull(error);
         }
@@ -66,7 +67,7 @@ public final class FolderDisk implements Disk {
             return open(name);
         }
         try {
-            return new OpenFile(FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), DIRECT_ALIGNMENT);
+            return new OpenFile(name, FileChannel.open(path(name), CREATE, READ, WRITE, DIRECT), DIRECT_ALIGNMENT);
         } catch (IOException | UnsupportedOperationException refused) {
             // Some file systems, such as an older tmpfs, refuse the option. Any other trouble recurs without it.
             return open(name);
@@ -132,11 +133,14 @@ public final class FolderDisk implements Disk {
         }
     }
 
-    private final class OpenFile implements File {
+    /** Not private, so that a test can give it a channel that fails. */
+    final class OpenFile implements File {
+        private final String name;
         private final FileChannel channel;
         private final int alignment;
 
-        OpenFile(FileChannel channel, int alignment) {
+        OpenFile(String name, FileChannel channel, int alignment) {
+            this.name = name;
             this.alignment = alignment;
             this.channel = channel;
         }
@@ -150,12 +154,22 @@ public final class FolderDisk implements Disk {
         public void read(long offset, ByteBuffer into) throws IOException {
             // A direct read stops between two pages, or at the end of the file.
             for (long at = offset; into.hasRemaining() && (at - offset) % alignment == 0; ) {
-                int read = channel.read(nextPart(into), at);
+                int read = readPart(at, nextPart(into));
                 if (read < 0) {
                     return;
                 }
                 into.position(into.position() + read);
                 at += read;
+            }
+        }
+
+        private int readPart(long offset, ByteBuffer into) throws ClosedChannelException {
+            try {
+                return channel.read(into, offset);
+            } catch (ClosedChannelException notTheDisk) {
+                throw notTheDisk;
+            } catch (IOException error) {
+                throw Failure.unknown(path(name) + " is damaged near byte " + offset + ": " + error.getMessage());
             }
         }
 

@@ -1,10 +1,13 @@
 package dev.shardlog.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -13,6 +16,17 @@ import org.junit.jupiter.api.io.TempDir;
 class FolderDiskTest {
     @TempDir
     Path folder;
+
+    /** The system refuses to read a folder as a file, with an error that Java cannot tell from a bad sector's. */
+    @Test
+    void aReadThatFailsIsDamageAndNotFatal() throws IOException {
+        try (Disk.File file = new FolderDisk(folder).new OpenFile("a", FileChannel.open(folder), 1)) {
+            assertThatThrownBy(() -> file.read(8, ByteBuffer.allocate(1)))
+                    .isInstanceOfSatisfying(
+                            Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.UNKNOWN))
+                    .hasMessageContaining("a is damaged near byte 8");
+        }
+    }
 
     @Test
     void aReadStopsAtTheEndOfTheFileWithAndWithoutThePageCache() throws IOException {

@@ -10,17 +10,54 @@ import java.util.List;
  * <p>Only what was synced survives a power loss: other writes may be lost or torn in any order, and so may creates,
  * renames and deletes until {@link #syncFolder}. A write to a full disk throws a {@link Failure} of kind
  * {@code OVERLOADED}, and may be partly done. An {@link IOException} is fatal.
+ *
+ * <p>What was synced can still be damaged: bytes flip, sectors become unreadable, writes are lost or land in the wrong
+ * place, and files vanish or swap names. So check whatever is read, and never take damage for absence.
  */
 public interface Disk {
     /** What the offsets, lengths and buffer addresses of {@link #openDirect} files are multiples of. */
     int DIRECT_ALIGNMENT = 4096;
 
+    /** The unit in which a disk becomes unreadable. */
+    int SECTOR_BYTES = DIRECT_ALIGNMENT;
+
     /** An open file. Different workers may read and write it at once. */
     interface File extends AutoCloseable {
         long size() throws IOException;
 
-        /** Reads until the buffer is full or the file ends. */
+        /**
+         * Reads until the buffer is full or the file ends. A sector that cannot be read is damage, like a bad checksum:
+         * it throws a {@link Failure} of kind {@code UNKNOWN}, and the buffer may be partly filled.
+         */
         void read(long offset, ByteBuffer into) throws IOException;
+
+        /**
+         * As {@link #read}, but gives zeros for each sector that cannot be read, so that checksums can tell which parts
+         * are sound. Returns false if there was one: the zeros are then not what the file holds.
+         */
+        default boolean salvage(long offset, ByteBuffer into) throws IOException {
+            int start = into.position();
+            try {
+                read(offset, into);
+                return true;
+            } catch (Failure unreadable) {
+                into.position(start);
+            }
+            boolean isWhole = true;
+            for (long at = offset, end = size(); into.hasRemaining() && at < end; ) {
+                int length = (int) Math.min(into.remaining(), SECTOR_BYTES - at % SECTOR_BYTES);
+                int inFile = (int) Math.min(length, end - at);
+                try {
+                    read(at, into.slice(into.position(), length));
+                    into.position(into.position() + inFile);
+                } catch (Failure unreadable) {
+                    into.put(new byte[inFile]);
+                    isWhole = false;
+                }
+                at += length;
+            }
+            return isWhole;
+        }
 
         /** Writes all that remains in the buffer. */
         void write(long offset, ByteBuffer from) throws IOException;

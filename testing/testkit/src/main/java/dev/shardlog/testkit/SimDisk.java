@@ -9,17 +9,22 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** A disk in memory that loses and tears whatever was not synced, and can fill up, fail, flip bits and be rolled back. */
+/**
+ * A disk in memory that loses and tears whatever was not synced, and can fill up, fail and be rolled back. It also
+ * damages what was synced, in a place that the test chooses, or that a {@link StorageFault} draws.
+ */
 public final class SimDisk implements Disk {
     /** Thrown from inside a disk call to end the process there. */
     static final class PowerLoss extends RuntimeException {}
 
-    private static final int SECTOR_BYTES = 64;
+    private static final int TEAR_BYTES = 64;
 
     /** A file's bytes as the process sees them, and as they were last synced. */
     private static final class Contents {
@@ -29,6 +34,17 @@ public final class SimDisk implements Disk {
         int syncedSize;
         int dirtyFrom = Integer.MAX_VALUE;
         int dirtyTo;
+        final BitSet unreadableSectors = new BitSet();
+
+        /** Changes bytes behind the process's back, and never the size. */
+        void overwrite(int offset, byte[] bytes) {
+            for (int i = 0; i < bytes.length && offset + i < size; i++) {
+                seen[offset + i] = bytes[i];
+                if (offset + i < syncedSize) {
+                    synced[offset + i] = bytes[i];
+                }
+            }
+        }
 
         void touch(int from, int to) {
             seen = to > seen.length ? Arrays.copyOf(seen, Math.max(to, 2 * seen.length)) : seen;
@@ -52,11 +68,12 @@ public final class SimDisk implements Disk {
             left.size = random.nextDouble() < survival ? size : syncedSize;
             left.seen = Arrays.copyOf(synced, left.size);
             int limit = Math.min(dirtyTo, left.size);
-            for (long at = dirtyFrom; at < limit; at += SECTOR_BYTES) {
+            for (long at = dirtyFrom; at < limit; at += TEAR_BYTES) {
                 if (random.nextDouble() < survival) {
-                    System.arraycopy(seen, (int) at, left.seen, (int) at, (int) Math.min(SECTOR_BYTES, limit - at));
+                    System.arraycopy(seen, (int) at, left.seen, (int) at, (int) Math.min(TEAR_BYTES, limit - at));
                 }
             }
+            left.unreadableSectors.or(unreadableSectors);
             left.touch(0, left.size);
             left.sync();
             return left;
@@ -70,6 +87,8 @@ public final class SimDisk implements Disk {
     private long maxDelayNs = 1_000_000;
     private int changesUntilPowerLoss = -1;
     private boolean syncFails;
+    private boolean losesNextWrite;
+    private boolean misdirectsNextWrite;
     private long bytesRead;
 
     public SimDisk(RandomGenerator random) {
@@ -101,11 +120,54 @@ public final class SimDisk implements Disk {
     }
 
     public void flipBit(String name, long offset) {
-        Contents contents = requireNonNull(files.get(name));
+        Contents contents = contents(name);
         contents.seen[(int) offset] ^= 1;
         if (offset < contents.syncedSize) {
             contents.synced[(int) offset] ^= 1;
         }
+    }
+
+    /** Reads of the sector that holds this byte fail, until it is written again. */
+    public void makeUnreadable(String name, long offset) {
+        contents(name).unreadableSectors.set(sector(offset));
+    }
+
+    /** Puts other bytes in a file, as a write that was lost (zeros) or misdirected leaves it. The size stays. */
+    public void overwrite(String name, long offset, byte[] bytes) {
+        contents(name).overwrite((int) offset, bytes);
+    }
+
+    /** The next write succeeds, and so does its sync, but the old bytes stay. */
+    public void loseNextWrite() {
+        losesNextWrite = true;
+    }
+
+    /** As {@link #loseNextWrite}, and the bytes land on a random sector of a random file. */
+    public void misdirectNextWrite() {
+        misdirectsNextWrite = true;
+    }
+
+    /** The file vanishes for good. A process that has it open can still use it. */
+    public void loseFile(String name) {
+        files.remove(name);
+        syncedFolder.remove(name);
+    }
+
+    /** Each name gets the other's contents. */
+    public void swapFiles(String one, String other) {
+        Map<String, Contents> swapped = Map.of(one, contents(other), other, contents(one));
+        files.putAll(swapped);
+        syncedFolder.putAll(swapped);
+    }
+
+    /** A file's bytes, unreadable ones too. It does not count as a read. */
+    public byte[] peek(String name) {
+        return Arrays.copyOf(contents(name).seen, contents(name).size);
+    }
+
+    /** The names of the files that are not empty, sorted. */
+    public List<String> filesWithData() {
+        return files.keySet().stream().filter(name -> contents(name).size > 0).toList();
     }
 
     public void setCapacity(long bytes) {
@@ -140,7 +202,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public File open(String name) {
-        return new OpenFile(files.computeIfAbsent(name, absent -> new Contents()));
+        return new OpenFile(name, files.computeIfAbsent(name, absent -> new Contents()));
     }
 
     @Override
@@ -170,6 +232,22 @@ public final class SimDisk implements Disk {
         return Math.max(0, capacity - usedBytes());
     }
 
+    private Contents contents(String name) {
+        return requireNonNull(files.get(name), name);
+    }
+
+    private static int sector(long offset) {
+        return (int) (offset / SECTOR_BYTES);
+    }
+
+    private void misdirect(byte[] bytes) {
+        List<String> names = filesWithData();
+        if (!names.isEmpty()) {
+            Contents victim = contents(names.get(random.nextInt(names.size())));
+            victim.overwrite(sector(random.nextInt(victim.size)) * SECTOR_BYTES, bytes);
+        }
+    }
+
     private void change() {
         if (changesUntilPowerLoss >= 0 && changesUntilPowerLoss-- == 0) {
             losePower();
@@ -178,9 +256,11 @@ public final class SimDisk implements Disk {
     }
 
     private final class OpenFile implements File {
+        private final String name;
         private final Contents contents;
 
-        OpenFile(Contents contents) {
+        OpenFile(String name, Contents contents) {
+            this.name = name;
             this.contents = contents;
         }
 
@@ -193,6 +273,10 @@ public final class SimDisk implements Disk {
         public void read(long offset, ByteBuffer into) {
             if (offset < contents.size) {
                 int length = (int) Math.min(into.remaining(), contents.size - offset);
+                int bad = contents.unreadableSectors.nextSetBit(sector(offset));
+                if (length > 0 && bad >= 0 && bad <= sector(offset + length - 1)) {
+                    throw Failure.unknown(name + " is damaged near byte " + offset + ": input/output error");
+                }
                 into.put(contents.seen, (int) offset, length);
                 bytesRead += length;
             }
@@ -206,7 +290,18 @@ public final class SimDisk implements Disk {
                 throw new Failure(Failure.Kind.OVERLOADED, "the disk is full");
             }
             contents.touch((int) offset, end);
-            from.get(contents.seen, (int) offset, from.remaining());
+            if (losesNextWrite || misdirectsNextWrite) {
+                byte[] astray = new byte[from.remaining()];
+                from.get(astray);
+                if (misdirectsNextWrite) {
+                    misdirect(astray);
+                }
+                losesNextWrite = false;
+                misdirectsNextWrite = false;
+            } else if (from.hasRemaining()) {
+                from.get(contents.seen, (int) offset, from.remaining());
+                contents.unreadableSectors.clear(sector(offset), sector(end - 1) + 1);
+            }
             contents.size = Math.max(contents.size, end);
         }
 
@@ -216,6 +311,7 @@ public final class SimDisk implements Disk {
             if (size < contents.size) {
                 contents.touch((int) size, contents.size);
                 Arrays.fill(contents.seen, (int) size, contents.size, (byte) 0);
+                contents.unreadableSectors.clear(sector(size + SECTOR_BYTES - 1), sector(contents.size) + 1);
                 contents.size = (int) size;
             }
         }
