@@ -19,19 +19,24 @@ public record LogPage(List<LogRecord> records, long next, String segment, String
     public static final String MEDIA_TYPE = "application/vnd.shardlog.page+cbor";
 
     /** The writes travel as one {@link Entry}, which is compact and cheap to decode. */
-    record Packed(long next, String segment, String backend, long[] timestamps, byte[] writes) {}
+    record Packed(long next, String segment, String backend, long[] timestamps, byte[] rules, byte[] writes) {}
 
     public byte[] pack() {
         long[] timestamps = records.stream().mapToLong(LogRecord::timestamp).toArray();
+        byte[] rules = new byte[records.size()];
+        for (int i = 0; i < rules.length; i++) {
+            rules[i] = (byte) records.get(i).rules();
+        }
         Entry entry = Entry.of(0, records.stream().map(LogRecord::write).toList());
         ByteBuffer writes = ByteBuffer.allocate(entry.size());
         entry.copyTo(writes);
-        return pack(next, segment, backend, timestamps, writes.array());
+        return pack(next, segment, backend, timestamps, rules, writes.array());
     }
 
     /** The same, for a server that has the writes as the bytes of an entry already. */
-    public static byte[] pack(long next, String segment, String backend, long[] timestamps, byte[] writes) {
-        return Wire.encode(new Packed(next, segment, backend, timestamps, writes));
+    public static byte[] pack(
+            long next, String segment, String backend, long[] timestamps, byte[] rules, byte[] writes) {
+        return Wire.encode(new Packed(next, segment, backend, timestamps, rules, writes));
     }
 
     public static LogPage unpack(byte[] bytes) {
@@ -41,7 +46,11 @@ public record LogPage(List<LogRecord> records, long next, String segment, String
                 .writes();
         List<LogRecord> records = new ArrayList<>(writes.size());
         for (int i = 0; i < writes.size(); i++) {
-            records.add(new LogRecord(packed.next() - writes.size() + i, packed.timestamps()[i], writes.get(i)));
+            records.add(new LogRecord(
+                    packed.next() - writes.size() + i,
+                    packed.timestamps()[i],
+                    writes.get(i),
+                    Byte.toUnsignedInt(packed.rules()[i])));
         }
         return new LogPage(records, packed.next(), packed.segment(), packed.backend());
     }

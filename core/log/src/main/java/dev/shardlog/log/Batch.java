@@ -14,11 +14,15 @@ import java.util.List;
  * so a cut can store it again unchanged.
  *
  * <pre>
- * 0         1           9                   17                21
- * | version | timestamp | newest checkpoint | checkpoint size | checkpoint | entries
+ * 0        1           9                   17                21      22                24
+ * | layout | timestamp | newest checkpoint | checkpoint size | rules | extensions size | extensions | checkpoint | entries
  * </pre>
  *
- * Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
+ * {@code rules} is {@link LogRecord#rules}. The extensions are room for facts about a batch that a reader may skip, such
+ * as the segment that an opening batch follows; none is written yet. Layout 1 lacks bytes 21 to 23, and has the first
+ * rules.
+ *
+ * <p>Now and then a batch carries a checkpoint of the producer table, and every batch names the position of the newest one
  * that does (or -1). A takeover therefore replays a short tail, however long the segment is.
  *
  * @param position that of its first write
@@ -26,23 +30,28 @@ import java.util.List;
 public record Batch(long position, Block block) {
     static final byte[] NO_CHECKPOINT = {};
 
-    private static final byte VERSION = 1;
+    private static final byte FIRST_LAYOUT = 1;
+    private static final byte LAYOUT = 2;
     private static final int TIMESTAMP_AT = 1;
     private static final int NEWEST_CHECKPOINT_AT = 9;
     private static final int CHECKPOINT_SIZE_AT = 17;
-    private static final int HEADER_BYTES = 21;
+    private static final int RULES_AT = 21;
+    private static final int EXTENSIONS_SIZE_AT = 22;
+    private static final int HEADER_BYTES = 24;
 
     /** The array for {@link Block#frame}. */
-    static byte[] encode(long timestamp, long newestCheckpoint, byte[] checkpoint, List<Entry> entries) {
+    static byte[] encode(int rules, long timestamp, long newestCheckpoint, byte[] checkpoint, List<Entry> entries) {
         int size = Block.HEADER_BYTES + HEADER_BYTES + checkpoint.length;
         for (Entry entry : entries) {
             size += entry.size();
         }
         ByteBuffer out = ByteBuffer.allocate(size).position(Block.HEADER_BYTES);
-        out.put(VERSION)
+        out.put(LAYOUT)
                 .putLong(timestamp)
                 .putLong(newestCheckpoint)
                 .putInt(checkpoint.length)
+                .put((byte) rules)
+                .putChar((char) 0)
                 .put(checkpoint);
         for (Entry entry : entries) {
             entry.copyTo(out);
@@ -59,14 +68,21 @@ public record Batch(long position, Block block) {
         return payload().getLong(TIMESTAMP_AT);
     }
 
+    /** See {@link LogRecord#rules}. */
+    public int rules() {
+        ByteBuffer payload = payload();
+        return payload.get(0) == FIRST_LAYOUT ? LogRecord.FIRST_RULES : Byte.toUnsignedInt(payload.get(RULES_AT));
+    }
+
     /** Adds the writes at or after {@code from}. */
     public void decode(long from, List<LogRecord> into) {
         long timestamp = timestamp();
+        int rules = rules();
         long at = position;
         for (Entry entry : entries()) {
             for (Write write : entry.writes()) {
                 if (at >= from) {
-                    into.add(new LogRecord(at, timestamp, write));
+                    into.add(new LogRecord(at, timestamp, write, rules));
                 }
                 at++;
             }
@@ -80,18 +96,22 @@ public record Batch(long position, Block block) {
 
     ByteBuffer checkpoint() {
         ByteBuffer payload = payload();
-        return payload.slice(HEADER_BYTES, payload.getInt(CHECKPOINT_SIZE_AT));
+        return payload.slice(checkpointAt(payload), payload.getInt(CHECKPOINT_SIZE_AT));
     }
 
     public List<Entry> entries() {
         ByteBuffer payload = payload();
-        int from = payload.arrayOffset() + HEADER_BYTES + payload.getInt(CHECKPOINT_SIZE_AT);
+        int from = payload.arrayOffset() + checkpointAt(payload) + payload.getInt(CHECKPOINT_SIZE_AT);
         return Entry.split(payload.array(), from, payload.arrayOffset() + payload.limit());
+    }
+
+    private static int checkpointAt(ByteBuffer payload) {
+        return payload.get(0) == FIRST_LAYOUT ? RULES_AT : HEADER_BYTES + payload.getChar(EXTENSIONS_SIZE_AT);
     }
 
     private ByteBuffer payload() {
         ByteBuffer payload = block.payload().slice();
-        require(payload.get(0) == VERSION, "a batch has a known version");
+        require(payload.get(0) == LAYOUT || payload.get(0) == FIRST_LAYOUT, "a batch has a known layout");
         return payload;
     }
 }

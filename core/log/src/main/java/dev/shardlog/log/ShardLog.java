@@ -7,6 +7,7 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -148,7 +149,7 @@ public final class ShardLog {
             checkpoint = checkpoint(released);
             newestCheckpoint = flushed;
         }
-        byte[] array = Batch.encode(timestamp, newestCheckpoint, checkpoint, staged);
+        byte[] array = Batch.encode(LogRecord.LATEST_RULES, timestamp, newestCheckpoint, checkpoint, staged);
         Batch batch = new Batch(flushed, current.append((int) (next - flushed), array));
         if (bridge != null) {
             bridge.next().carry(batch);
@@ -211,7 +212,7 @@ public final class ShardLog {
         Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start);
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
         producers.forget(released, loop.wallMicros());
-        opened.append(1, Batch.encode(timestamp, -1, checkpoint(start), List.of()));
+        opened.append(1, Batch.encode(LogRecord.LATEST_RULES, timestamp, -1, checkpoint(start), List.of()));
         for (Batch batch : pending) {
             if (batch.position() >= start) {
                 opened.carry(batch);

@@ -118,17 +118,22 @@ class ProducerTableTest {
         assertThat(table.match(entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
     }
 
+    @Test
+    void aBatchShowsTheRulesThatItWasLoggedUnder() {
+        table.add(entry(PRODUCER, 1, 0), 4, 10).released();
+        byte[] array = Batch.encode(200, 11, 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
+        Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
+        List<LogRecord> records = new ArrayList<>();
+        batch.decode(0, records);
+        assertThat(records).extracting(LogRecord::rules).containsExactly(200);
+        assertThat(batch.checkpoint()).isEqualTo(ByteBuffer.wrap(table.checkpoint(5)));
+    }
+
     /** These bytes are in stored logs. They must always decode to the same thing. */
     @Test
     void aStoredBatchOpens() {
-        table.add(entry(PRODUCER, 1, 0), 4, 10).released();
-        byte[] made = Block.join(List.of(Block.frame(
-                new SegmentId(0, 1, 2),
-                6,
-                1,
-                Batch.encode(11, 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0))))));
-        assertThat(HexFormat.of().formatHex(made))
-                .isEqualTo("e7caf960000000b60100000000000000010000000200000000000000060000000101000000000000000b000000"
+        byte[] made = HexFormat.of()
+                .parseHex("e7caf960000000b60100000000000000010000000200000000000000060000000101000000000000000b000000"
                         + "000000000500000044000000000000000500000000000000000000000100000000000000640000000000000001"
                         + "0000000100000000000000010000000000000004000000000000000a6880a30f0000003c010000000000000000"
                         + "000000640000000000000001000000000000000200000000000000017bd050fb04010004000000000000706964"
@@ -138,6 +143,7 @@ class ProducerTableTest {
         batch.decode(0, records);
         assertThat(records).singleElement().satisfies(record -> {
             assertThat(record.timestamp()).isEqualTo(11);
+            assertThat(record.rules()).isEqualTo(LogRecord.FIRST_RULES);
             assertThat(record.write().id()).isEqualTo("id-2");
         });
         assertThat(ProducerTable.restore(TUNING, batch.checkpoint()).match(entry(PRODUCER, 1, 0)))

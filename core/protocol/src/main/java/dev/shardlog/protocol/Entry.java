@@ -24,6 +24,9 @@ import java.util.List;
  * sends one request at a time, whose sequences in one shard have gaps. A pipelining producer numbers its entries in
  * each shard 1, 2, 3, so that a gap shows, and its window counts the entries that it may still resend, this one
  * included.
+ *
+ * <p>The version's three high bits are room for optional fields between the header and the writes, in this order: a
+ * codec, a dictionary and a producer's epoch. An entry without them pays nothing, and one with them is refused for now.
  */
 public final class Entry {
     private static final byte VERSION = 1;

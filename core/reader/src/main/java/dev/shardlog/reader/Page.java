@@ -55,6 +55,16 @@ public final class Page {
         return timestamps;
     }
 
+    /** The {@link LogRecord#rules} of the first {@code count} writes. */
+    public byte[] rules(int count) {
+        byte[] rules = new byte[count];
+        for (Batch batch : batches) {
+            int start = Math.clamp(batch.position() - from, 0, count);
+            Arrays.fill(rules, start, Math.clamp(batch.next() - from, 0, count), (byte) batch.rules());
+        }
+        return rules;
+    }
+
     /** The first {@code count} writes, as the bytes of one entry. */
     public byte[] writes(int count) {
         List<Entry> entries = new ArrayList<>();

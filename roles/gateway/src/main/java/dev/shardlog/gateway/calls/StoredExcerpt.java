@@ -21,7 +21,13 @@ record StoredExcerpt(Page page) implements Excerpt {
     @Override
     public byte[] pack(int limit) {
         int count = count(limit);
-        return LogPage.pack(page.from() + count, segment(), backend(), page.timestamps(count), page.writes(count));
+        return LogPage.pack(
+                page.from() + count,
+                segment(),
+                backend(),
+                page.timestamps(count),
+                page.rules(count),
+                page.writes(count));
     }
 
     private int count(int limit) {
