@@ -39,6 +39,8 @@ public record ApiError(Detail error, int status) {
         return switch (failure.kind()) {
             case INVALID -> of(400, "illegal_argument_exception", reason);
             case DENIED -> of(401, "security_exception", reason);
+            case FORBIDDEN -> of(403, "security_exception", reason);
+            case INTERNAL -> of(500, "internal_server_error", reason);
             case NOT_FOUND -> of(404, "resource_not_found_exception", reason);
             case CONFLICT -> of(409, "version_conflict_engine_exception", reason);
             case GONE -> of(410, "gone_exception", reason);

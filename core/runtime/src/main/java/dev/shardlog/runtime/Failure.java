@@ -26,8 +26,12 @@ public final class Failure extends RuntimeException {
         NOT_FOUND,
         /** It existed, and was cleaned up or has expired. */
         GONE,
-        /** The caller's credentials do not allow it. */
-        DENIED
+        /** The caller's credentials are not accepted. */
+        DENIED,
+        /** The caller is known, and may not do this. */
+        FORBIDDEN,
+        /** A bug failed this one request, and left the node's state sound. Whether it took effect is unknown. */
+        INTERNAL
     }
 
     private final Kind kind;
@@ -61,17 +65,23 @@ public final class Failure extends RuntimeException {
 
     /** Returns the failure behind a future's error, or throws if the error is not an expected one. */
     public static Failure of(Throwable error) {
-        Throwable cause = error;
-        while ((cause instanceof CompletionException || cause instanceof ExecutionException)
-                && cause.getCause() != null) {
-            cause = cause.getCause();
-        }
+        Throwable cause = cause(error);
         return switch (cause) {
             case Failure failure -> failure;
             case RuntimeException unexpected -> throw unexpected;
             case Error unexpected -> throw unexpected;
             default -> throw new IllegalStateException(cause);
         };
+    }
+
+    /** The error itself, without the exceptions that futures wrap around it. */
+    public static Throwable cause(Throwable error) {
+        Throwable cause = error;
+        while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+                && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return cause;
     }
 
     public Kind kind() {

@@ -1,5 +1,7 @@
 package dev.shardlog.runtime;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -84,33 +86,41 @@ public interface Loop extends Executor {
     default <T> CompletableFuture<T> within(Duration limit, String what, CompletableFuture<T> future) {
         CompletableFuture<T> result = new CompletableFuture<>();
         Timer timer = schedule(limit, () -> result.completeExceptionally(Failure.unknown(what + " timed out")));
-        when(
-                future,
-                value -> {
-                    timer.cancel();
-                    result.complete(value);
-                },
-                failure -> {
-                    timer.cancel();
-                    result.completeExceptionally(failure);
-                });
+        detach(future.handle((value, error) -> {
+            timer.cancel();
+            if (error == null) {
+                result.complete(value);
+            } else if (!result.completeExceptionally(Failure.cause(error))) {
+                // Nobody waits any more, so the chain ends here.
+                detach(future);
+            }
+            return Done.DONE;
+        }));
         return result;
     }
 
-    /** Repeats an attempt, with a pause between, while it fails transiently and is still {@code wanted}. */
+    /**
+     * Repeats an attempt, with a pause between, while it fails transiently and is still {@code wanted}. Like {@link #within}, it
+     * passes a bug on to the end of the chain, where a request's handler can answer it with a 500.
+     */
     default <T> CompletableFuture<T> retry(
             Duration pause, BooleanSupplier wanted, Supplier<CompletableFuture<T>> attempt) {
         CompletableFuture<T> result = new CompletableFuture<>();
         new Runnable() {
             @Override
             public void run() {
-                when(attempt.get(), result::complete, failure -> {
-                    if (failure.isTransient() && wanted.getAsBoolean()) {
+                detach(completedFuture(attempt).thenCompose(Supplier::get).handle((value, error) -> {
+                    if (error == null) {
+                        result.complete(value);
+                    } else if (Failure.cause(error) instanceof Failure failure
+                            && failure.isTransient()
+                            && wanted.getAsBoolean()) {
                         schedule(pause, this);
                     } else {
-                        result.completeExceptionally(failure);
+                        result.completeExceptionally(Failure.cause(error));
                     }
-                });
+                    return Done.DONE;
+                }));
             }
         }.run();
         return result;

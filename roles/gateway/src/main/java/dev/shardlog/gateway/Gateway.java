@@ -1,5 +1,10 @@
 package dev.shardlog.gateway;
 
+import static dev.shardlog.gateway.http.Permission.ANY_TOKEN;
+import static dev.shardlog.gateway.http.Permission.MONITOR;
+import static dev.shardlog.gateway.http.Permission.OPERATE;
+import static dev.shardlog.gateway.http.Permission.READ;
+import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
@@ -18,8 +23,8 @@ import dev.shardlog.gateway.documents.SearchEndpoints;
 import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
 import dev.shardlog.gateway.http.Gzip;
+import dev.shardlog.gateway.http.Permission;
 import dev.shardlog.gateway.http.Replies;
-import dev.shardlog.gateway.http.Rights;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.gateway.log.RecordEndpoints;
@@ -44,7 +49,6 @@ import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -96,45 +100,45 @@ public final class Gateway implements HttpServer.Handler {
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
         ReplicaEndpoints replicas = new ReplicaEndpoints(search);
 
-        routes.add("GET /", nodes::about);
-        routes.add("GET /metrics", metrics::scrape);
-        routes.add("GET /_cluster/health", nodes::health);
-        routes.add("GET /_cluster/status", nodes::status);
-        routes.add("POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
+        routes.add(ANY_TOKEN, "GET /", nodes::about);
+        routes.add(MONITOR, "GET /metrics", metrics::scrape);
+        routes.add(MONITOR, "GET /_cluster/health", nodes::health);
+        routes.add(MONITOR, "GET /_cluster/status", nodes::status);
+        routes.add(OPERATE, "POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
 
         TokenEndpoints named = new TokenEndpoints(metadata, surveyor);
-        routes.add("GET /_tokens", named::list);
-        routes.addWithBody("PUT /_tokens/{name}", named::create);
-        routes.add("DELETE /_tokens/{name}", named::revoke);
+        routes.add(OPERATE, "GET /_tokens", named::list);
+        routes.addWithBody(OPERATE, "PUT /_tokens/{name}", named::create);
+        routes.add(OPERATE, "DELETE /_tokens/{name}", named::revoke);
 
         ChangeEndpoints changes = new ChangeEndpoints(operators, surveyor, offload);
-        routes.add("DELETE /_cluster/nodes/{node}", changes::removeNode);
-        routes.add("GET /_log/backends", changes::backends);
-        routes.addWithBody("PUT /_log/backends/{backend}/_drain", changes::startDrain);
-        routes.add("DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
+        routes.add(OPERATE, "DELETE /_cluster/nodes/{node}", changes::removeNode);
+        routes.add(MONITOR, "GET /_log/backends", changes::backends);
+        routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_drain", changes::startDrain);
+        routes.add(OPERATE, "DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
 
-        routes.add("GET /_log/routes", shards::routes);
-        routes.add("GET /_log/shards", shards::list, "tails", "shards", "segments");
-        routes.addWithBody("POST /_log/switch", switches::order, "dry_run");
-        routes.add("GET /_log/switch", plans::list);
-        routes.addWithBody("POST /_log/switch/_pause", plans.steering(OrderCommand.Steer.Turn.PAUSE));
-        routes.addWithBody("POST /_log/switch/_resume", plans.steering(OrderCommand.Steer.Turn.RESUME));
-        routes.addWithBody("POST /_log/switch/_rollback", plans.steering(OrderCommand.Steer.Turn.ROLL_BACK));
-        routes.add("GET /_log/history", plans::history);
-        routes.addWithBody("PUT /_log/backends/{backend}/_fallback", plans::exclude);
-        routes.add("GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
-        routes.add("GET /_log/shards/{shard}/_digest", replicas::digest);
+        routes.add(ANY_TOKEN, "GET /_log/routes", shards::routes);
+        routes.add(MONITOR, "GET /_log/shards", shards::list, "tails", "shards", "segments");
+        routes.addWithBody(OPERATE, "POST /_log/switch", switches::order, "dry_run");
+        routes.add(MONITOR, "GET /_log/switch", plans::list);
+        routes.addWithBody(OPERATE, "POST /_log/switch/_pause", plans.steering(OrderCommand.Steer.Turn.PAUSE));
+        routes.addWithBody(OPERATE, "POST /_log/switch/_resume", plans.steering(OrderCommand.Steer.Turn.RESUME));
+        routes.addWithBody(OPERATE, "POST /_log/switch/_rollback", plans.steering(OrderCommand.Steer.Turn.ROLL_BACK));
+        routes.add(MONITOR, "GET /_log/history", plans::history);
+        routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_fallback", plans::exclude);
+        routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
+        routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
 
-        routes.add("GET /_log/consumers", consumers::list);
-        routes.add("PUT /_log/consumers/{name}", consumers::register);
-        routes.add("DELETE /_log/consumers/{name}", consumers::remove);
-        routes.addWithBody("POST /_log/consumers/{name}/_commit", consumers::commit);
+        routes.add(MONITOR, "GET /_log/consumers", consumers::list);
+        routes.add(READ, "PUT /_log/consumers/{name}", consumers::register);
+        routes.add(OPERATE, "DELETE /_log/consumers/{name}", consumers::remove);
+        routes.addWithBody(READ, "POST /_log/consumers/{name}/_commit", consumers::commit);
 
-        routes.add("POST /_log/producers", writes::newProducer);
-        routes.addWithBody("POST /{index}/_append", writes::append);
+        routes.add(WRITE, "POST /_log/producers", writes::newProducer);
+        routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);
 
-        routes.add("GET,POST /_refresh", replicas::refresh);
-        routes.add("GET,POST /{index}/_refresh", replicas::refresh);
+        routes.add(READ, "GET,POST /_refresh", replicas::refresh);
+        routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
         IndexEndpoints.addTo(
                 routes,
                 new IndexClient(
@@ -179,7 +183,7 @@ public final class Gateway implements HttpServer.Handler {
         IntConsumer finished = metrics.start(match.route());
         return completedFuture(match)
                 .thenCompose(matched -> matched.answer().get())
-                .exceptionally(error -> Replies.error(explained(match.route(), Failure.of(error))))
+                .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
                         : completedFuture(reply))
@@ -187,10 +191,8 @@ public final class Gateway implements HttpServer.Handler {
                 .whenComplete((reply, error) -> finished.accept(error == null ? reply.status() : 500));
     }
 
-    private Failure explained(String route, Failure failure) {
-        return failure.isTransient() && Rights.anyOf(route).equals(List.of(Principal.Right.WRITE))
-                ? fullDisks.explain(failure)
-                : failure;
+    private Failure explained(Permission permission, Failure failure) {
+        return failure.isTransient() && permission == WRITE ? fullDisks.explain(failure) : failure;
     }
 
     @Override

@@ -12,7 +12,6 @@ import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
-import dev.shardlog.gateway.http.Rights;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
@@ -58,7 +57,7 @@ final class TokenEndpoints {
         }
         for (Right right : rights) {
             if (!call.caller().may(right)) {
-                return Rights.forbidden(call.caller().lacks(right) + ", so it cannot grant it");
+                throw new Failure(Failure.Kind.FORBIDDEN, call.caller().lacks(right) + ", so it cannot grant it");
             }
         }
         byte[] drawn = new byte[SECRET_BYTES];

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.Rejections;
@@ -56,23 +57,32 @@ public final class ActionEndpoints {
         List<String> compared = with(common, List.of("if_seq_no", "if_primary_term"));
         List<String> versioned = with(compared, List.of("version", "version_type"));
         List<String> indexing = with(versioned, List.of("op_type"));
-        routes.addWithBody("POST /_log/_rejections", this::rejections);
-        routes.addWithBody("POST,PUT /_bulk", this::bulk, common.toArray(String[]::new));
-        routes.addWithBody("POST,PUT /{index}/_bulk", this::bulk, common.toArray(String[]::new));
-        routes.addWithBody("POST /{index}/_doc", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+        routes.addWithBody(WRITE, "POST /_log/_rejections", this::rejections);
+        routes.addWithBody(WRITE, "POST,PUT /_bulk", this::bulk, common.toArray(String[]::new));
+        routes.addWithBody(WRITE, "POST,PUT /{index}/_bulk", this::bulk, common.toArray(String[]::new));
         routes.addWithBody(
-                "POST,PUT /{index}/_doc/{id}", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
+                WRITE, "POST /{index}/_doc", call -> one(Action.Verb.INDEX, call), indexing.toArray(String[]::new));
         routes.addWithBody(
+                WRITE,
+                "POST,PUT /{index}/_doc/{id}",
+                call -> one(Action.Verb.INDEX, call),
+                indexing.toArray(String[]::new));
+        routes.addWithBody(
+                WRITE,
                 "POST,PUT /{index}/_create/{id}",
                 call -> one(Action.Verb.CREATE, call),
                 versioned.toArray(String[]::new));
         routes.addWithBody(
+                WRITE,
                 "POST /{index}/_update/{id}",
                 call -> one(Action.Verb.UPDATE, call),
                 with(with(compared, List.of("retry_on_conflict")), SourceOptions.PARAMETERS)
                         .toArray(String[]::new));
         routes.add(
-                "DELETE /{index}/_doc/{id}", call -> one(Action.Verb.DELETE, call), versioned.toArray(String[]::new));
+                WRITE,
+                "DELETE /{index}/_doc/{id}",
+                call -> one(Action.Verb.DELETE, call),
+                versioned.toArray(String[]::new));
     }
 
     private static List<String> with(List<String> some, List<String> more) {

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
@@ -57,10 +58,10 @@ public final class GetEndpoints {
         // Every get is real-time, which also serves a client that would accept less.
         String[] parameters = Stream.concat(SourceOptions.PARAMETERS.stream(), Stream.of("realtime"))
                 .toArray(String[]::new);
-        routes.add("GET /{index}/_doc/{id}", this::get, parameters);
-        routes.add("GET /{index}/_source/{id}", this::source, parameters);
-        routes.addWithBody("GET,POST /_mget", this::getMany, parameters);
-        routes.addWithBody("GET,POST /{index}/_mget", this::getMany, parameters);
+        routes.add(READ, "GET /{index}/_doc/{id}", this::get, parameters);
+        routes.add(READ, "GET /{index}/_source/{id}", this::source, parameters);
+        routes.addWithBody(READ, "GET,POST /_mget", this::getMany, parameters);
+        routes.addWithBody(READ, "GET,POST /{index}/_mget", this::getMany, parameters);
     }
 
     private CompletableFuture<Reply> get(ApiCall call) {

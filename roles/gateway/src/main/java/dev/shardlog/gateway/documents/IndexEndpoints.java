@@ -1,5 +1,9 @@
 package dev.shardlog.gateway.documents;
 
+import static dev.shardlog.gateway.http.Permission.OPERATE;
+import static dev.shardlog.gateway.http.Permission.READ;
+import static dev.shardlog.gateway.http.Permission.WRITE;
+
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.query.IndexClient;
@@ -10,27 +14,33 @@ public final class IndexEndpoints {
     private IndexEndpoints() {}
 
     public static void addTo(RouteTable routes, IndexClient indexes) {
-        routes.addWithBody("PUT /{index}", call -> Replies.of(indexes.create(call.variable("index"), call.body())));
-        routes.add("GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
+        routes.addWithBody(
+                WRITE, "PUT /{index}", call -> Replies.of(indexes.create(call.variable("index"), call.body())));
+        routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
         routes.add(
+                OPERATE,
                 "DELETE /{index}",
                 call -> Replies.of(indexes.delete(call.indexes(), call.flag("ignore_unavailable", false))),
                 "ignore_unavailable");
-        routes.addWithBody("PUT,POST /{index}/_mapping", call -> Replies.of(indexes.extend(call.index(), call.body())));
-        routes.addWithBody("POST /_aliases", call -> Replies.of(indexes.changeAliases(call.body())));
+        routes.addWithBody(
+                WRITE, "PUT,POST /{index}/_mapping", call -> Replies.of(indexes.extend(call.index(), call.body())));
+        routes.addWithBody(OPERATE, "POST /_aliases", call -> Replies.of(indexes.changeAliases(call.body())));
         for (String path : List.of("/{index}/_alias/{name}", "/{index}/_aliases/{name}")) {
             routes.addWithBody(
+                    OPERATE,
                     "PUT,POST " + path,
                     call -> Replies.of(indexes.addAlias(call.indexes(), call.variable("name"), call.body())));
             routes.add(
-                    "DELETE " + path, call -> Replies.of(indexes.removeAliases(call.indexes(), call.variable("name"))));
+                    OPERATE,
+                    "DELETE " + path,
+                    call -> Replies.of(indexes.removeAliases(call.indexes(), call.variable("name"))));
         }
         for (String path : List.of("/_mapping", "/{index}/_mapping")) {
-            routes.add("GET " + path, call -> Replies.of(indexes.mapping(call.indexes())));
+            routes.add(READ, "GET " + path, call -> Replies.of(indexes.mapping(call.indexes())));
         }
         for (String path :
                 List.of("/_aliases", "/_alias", "/_alias/{name}", "/{index}/_alias", "/{index}/_alias/{name}")) {
-            routes.add("GET " + path, call -> Replies.of(indexes.aliases(call.indexes(), call.optional("name"))));
+            routes.add(READ, "GET " + path, call -> Replies.of(indexes.aliases(call.indexes(), call.optional("name"))));
         }
     }
 }

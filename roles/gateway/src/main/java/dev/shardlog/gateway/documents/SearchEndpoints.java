@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static dev.shardlog.gateway.http.Permission.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -50,9 +51,11 @@ public final class SearchEndpoints {
 
     public void addTo(RouteTable routes) {
         for (String prefix : List.of("GET,POST ", "GET,POST /{index}")) {
-            routes.addWithBody(prefix + "/_search", this::search, SearchParameters.FOR_SEARCH.toArray(String[]::new));
-            routes.addWithBody(prefix + "/_count", this::count, SearchParameters.FOR_COUNT.toArray(String[]::new));
-            routes.addWithBody(prefix + "/_msearch", this::multiSearch, "typed_keys", "search_type");
+            routes.addWithBody(
+                    READ, prefix + "/_search", this::search, SearchParameters.FOR_SEARCH.toArray(String[]::new));
+            routes.addWithBody(
+                    READ, prefix + "/_count", this::count, SearchParameters.FOR_COUNT.toArray(String[]::new));
+            routes.addWithBody(READ, prefix + "/_msearch", this::multiSearch, "typed_keys", "search_type");
         }
     }
 

@@ -8,7 +8,6 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
-import dev.shardlog.runtime.Principal.Right;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +33,11 @@ public final class RouteTable {
      *
      * @param route the method and the path's pattern, which are few enough to label metrics
      */
-    public record Match(String route, boolean pretty, Supplier<CompletableFuture<Reply>> answer) {}
+    public record Match(
+            String route, Permission permission, boolean pretty, Supplier<CompletableFuture<Reply>> answer) {}
 
     private record Route(
+            Permission permission,
             List<String> methods,
             String path,
             List<String> parts,
@@ -58,7 +59,6 @@ public final class RouteTable {
     }
 
     private final List<Route> routes = new ArrayList<>();
-    private final Map<String, List<Right>> rights = new TreeMap<>();
     private final Offload offload;
     private final Gzip gzip;
 
@@ -68,18 +68,20 @@ public final class RouteTable {
     }
 
     /** Adds a route such as {@code GET,POST /{index}/_refresh}, with the query parameters that it takes. */
-    public void add(String route, Endpoint endpoint, String... parameters) {
-        add(route, endpoint, List.of(parameters), false);
+    public void add(Permission permission, String route, Endpoint endpoint, String... parameters) {
+        add(permission, route, endpoint, List.of(parameters), false);
     }
 
-    public void addWithBody(String route, Endpoint endpoint, String... parameters) {
-        add(route, endpoint, List.of(parameters), true);
+    public void addWithBody(Permission permission, String route, Endpoint endpoint, String... parameters) {
+        add(permission, route, endpoint, List.of(parameters), true);
     }
 
-    private void add(String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {
+    private void add(
+            Permission permission, String route, Endpoint endpoint, List<String> parameters, boolean takesBody) {
         String[] words = route.split(" ", 2);
         List<String> methods = List.of(words[0].split(",", -1));
-        routes.add(new Route(methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
+        routes.add(new Route(
+                permission, methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
     }
 
     public Match match(HttpServer.Call request, Principal caller, long arrivedNs) {
@@ -95,14 +97,11 @@ public final class RouteTable {
         for (Route route : routes) {
             if (route.fits(target.path())) {
                 if (route.methods().contains(method)) {
-                    String name = method + " " + route.path();
-                    List<Right> anyOf = rights.computeIfAbsent(name, Rights::anyOf);
                     return new Match(
-                            name,
+                            method + " " + route.path(),
+                            route.permission(),
                             pretty,
-                            () -> anyOf.stream().anyMatch(caller::may)
-                                    ? call(route, target, request, caller, arrivedNs)
-                                    : Rights.forbidden(caller.lacks(anyOf.getFirst())));
+                            () -> call(route, target, request, caller, arrivedNs));
                 }
                 allowed.addAll(route.methods());
             }
@@ -117,11 +116,12 @@ public final class RouteTable {
     }
 
     private static Match refuse(Reply reply, boolean pretty) {
-        return new Match("unsupported", pretty, () -> completedFuture(reply));
+        return new Match("unsupported", Permission.ANY_TOKEN, pretty, () -> completedFuture(reply));
     }
 
     private CompletableFuture<Reply> call(
             Route route, RequestTarget target, HttpServer.Call request, Principal caller, long arrivedNs) {
+        route.permission().check(caller);
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY)
                     && !parameter.equals(FILTER_PATH)
