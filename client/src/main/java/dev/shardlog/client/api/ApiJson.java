@@ -1,5 +1,6 @@
 package dev.shardlog.client.api;
 
+import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
@@ -11,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The JSON form of the API's records: snake case, and exact decimals. */
 public final class ApiJson {
     /** Ignores fields that it does not know, so that an older client can read a newer server. */
-    public static final JsonMapper MAPPER = JsonMapper.builder()
+    public static final JsonMapper MAPPER = Codecs.mapper()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)

@@ -2,6 +2,7 @@ package dev.shardlog.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -9,23 +10,14 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Decides which writes may enter the log. Each refusal is a {@link Failure} that names its cause. */
 public final class WriteRules {
     private static final Pattern INDEX_NAME = Pattern.compile("(?!\\.\\.?$)[^_+\\-][^\\p{Cntrl}]*");
     private static final Pattern FORBIDDEN_IN_INDEX = Pattern.compile("[\\p{Lu}\\p{Cntrl}\\\\/*?\"<>|,#: ]");
-    private static final JsonFactory JSON = JsonFactory.builder()
-            // The default pool is one queue for all threads, which they would contend for on every write.
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(Limits.DOCUMENT_DEPTH)
-                    .build())
-            .build();
+    private static final JsonFactory JSON = Codecs.json(Limits.DOCUMENT_DEPTH);
 
     private WriteRules() {}
 

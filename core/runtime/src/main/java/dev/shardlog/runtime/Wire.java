@@ -16,14 +16,13 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.SerializationFeature;
-import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**
  * Encodes records as CBOR, for messages and for stored state. Fields go by name, so a later version may add some. Bulk
  * data travels in {@code byte[]} fields that have layouts of their own.
  */
 public final class Wire {
-    private static final ObjectMapper CBOR = CBORMapper.builder()
+    private static final ObjectMapper CBOR = Codecs.cbor()
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)

@@ -1,5 +1,6 @@
 package dev.shardlog.documents.values;
 
+import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
 import java.util.List;
@@ -7,9 +8,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,12 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads requests strictly, and writes answers. */
 public final class Json {
     private static final int MAX_DEPTH = 64;
-    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxNestingDepth(MAX_DEPTH)
-                            .build())
-                    .build())
+    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final JsonMapper MAPPER = Codecs.mapper(Codecs.strictJson(MAX_DEPTH))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
 
@@ -31,8 +25,9 @@ public final class Json {
 
     /** An empty body counts as an empty object. */
     public static JsonNode read(byte[] body) {
+        int start = Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length ? BYTE_ORDER_MARK.length : 0;
         try {
-            JsonNode json = MAPPER.readTree(body);
+            JsonNode json = MAPPER.readTree(body, start, body.length - start);
             return json.isMissingNode() ? object() : json;
         } catch (JacksonException | NumberFormatException malformed) {
             throw Failure.invalid("malformed JSON: "

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.store.JsonSpans.Span;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
@@ -15,11 +16,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.io.NumberInput;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,16 +27,9 @@ import tools.jackson.databind.json.JsonMapper;
  * and long strings are never decoded.
  */
 public final class JsonObject {
-    static final JsonFactory JSON = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(Limits.DOCUMENT_DEPTH)
-                    .build())
-            .build();
+    static final JsonFactory JSON = Codecs.strictJson(Limits.DOCUMENT_DEPTH);
 
-    private static final JsonMapper EXACT = JsonMapper.builder()
+    private static final JsonMapper EXACT = Codecs.mapper()
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();

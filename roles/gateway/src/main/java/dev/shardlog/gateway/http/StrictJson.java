@@ -3,6 +3,7 @@ package dev.shardlog.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -12,19 +13,14 @@ import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** JSON as the API takes it: well-formed UTF-8, one value, and no name twice in an object. */
 public final class StrictJson {
-    public static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .build());
+    public static final JsonMapper MAPPER =
+            Codecs.mapper(Codecs.strictJson(Codecs.DEPTH)).build();
 
     private StrictJson() {}
 

@@ -1,5 +1,6 @@
 package dev.shardlog.bench.verdict;
 
+import dev.shardlog.runtime.Codecs;
 import java.util.Arrays;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -15,7 +16,7 @@ public final class HashedDocument {
     /** The fingerprint of a document that does not exist. */
     public static final long ABSENT = 0;
 
-    private static final JsonFactory JSON = new JsonFactory();
+    private static final JsonFactory JSON = Codecs.json(Codecs.DEPTH);
 
     private long[] fields = new long[0];
 

@@ -2,6 +2,7 @@ package dev.shardlog.cli.load;
 
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.runtime.Codecs;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.HashSet;
@@ -10,10 +11,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads JSON Lines, a JSON array, or objects that follow one another. */
@@ -21,12 +20,7 @@ final class JsonRows {
     /** An escape takes six characters, so a longer line cannot hold a document within the limit. */
     static final int MAX_ROW_CHARS = 6 * Limits.DOCUMENT_BYTES;
 
-    static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder()
-                            .maxStringLength(MAX_ROW_CHARS)
-                            .build())
-                    .build())
-            .build();
+    static final JsonMapper JSON = Codecs.mapper(MAX_ROW_CHARS).build();
 
     private JsonRows() {}
 
