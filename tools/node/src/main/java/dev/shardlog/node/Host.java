@@ -99,7 +99,8 @@ public final class Host {
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self),
                     loop,
-                    node.credentials().tls());
+                    node.credentials().tls(),
+                    node.diskMonitor());
         }
         return presence;
     }

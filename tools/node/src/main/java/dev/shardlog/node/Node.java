@@ -1,10 +1,13 @@
 package dev.shardlog.node;
 
 import dev.shardlog.bucket.BucketConfig;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
+import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.Secrets;
+import dev.shardlog.node.disk.DiskMonitor;
 import dev.shardlog.node.faults.FaultInjector;
 import dev.shardlog.node.roles.Roles;
 import dev.shardlog.runtime.Disk;
@@ -24,6 +27,7 @@ public final class Node implements AutoCloseable {
     private final Decorator decorator;
     private final DataFolder data;
     private final Consumer<Throwable> onFatal;
+    private final DiskMonitor diskMonitor = new DiskMonitor(System::nanoTime);
     private final List<EventLoop> loops = new ArrayList<>();
     private @Nullable Host main;
 
@@ -44,12 +48,22 @@ public final class Node implements AutoCloseable {
             Host main = node.newHost("main");
             // The port comes first, so that a second copy of a running node stops before it joins in its place.
             main.listen();
+            node.watchDisk(main, file.resolveSibling(config.data()));
             Roles.start(node, main);
             return node;
-        } catch (RuntimeException failed) {
+        } catch (IOException | RuntimeException failed) {
             node.close();
             throw failed;
         }
+    }
+
+    private void watchDisk(Host host, Path folder) throws IOException {
+        Disk scratch = new FolderDisk(folder);
+        host.loop().execute(() -> diskMonitor.start(host.loop(), scratch, config.role() != Role.INDEXER));
+    }
+
+    DiskMonitor diskMonitor() {
+        return diskMonitor;
     }
 
     public NodeConfig config() {
@@ -69,7 +83,7 @@ public final class Node implements AutoCloseable {
     }
 
     public Disk disk() throws IOException {
-        return decorator.disk(data.disk());
+        return diskMonitor.timed(decorator.disk(data.disk()));
     }
 
     /** The folder behind {@link #disk}, for a role whose library opens files itself. */

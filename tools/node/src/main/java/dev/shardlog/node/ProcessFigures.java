@@ -2,25 +2,30 @@ package dev.shardlog.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.shardlog.host.Tls;
+import dev.shardlog.node.disk.DiskMonitor;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Adds the process's CPU time, and the end of its certificate, to whatever its role reports. */
+/** Adds the process's CPU time, the end of its certificate and the state of its disk to whatever its role reports. */
 final class ProcessFigures {
     private static final Duration PERIOD = Duration.ofMillis(250);
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Presence presence;
     private final Tls tls;
+    private final DiskMonitor disk;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
 
-    private ProcessFigures(Loop loop, Presence presence, Tls tls) {
+    private ProcessFigures(Loop loop, Presence presence, Tls tls, DiskMonitor disk) {
+        this.disk = disk;
         this.tls = tls;
         this.presence = presence;
         loop.every(PERIOD, () -> {
@@ -29,8 +34,8 @@ final class ProcessFigures {
         });
     }
 
-    static Presence addTo(Presence presence, Loop loop, Tls tls) {
-        return presence.reportingTo(new ProcessFigures(loop, presence, tls)::report);
+    static Presence addTo(Presence presence, Loop loop, Tls tls, DiskMonitor disk) {
+        return presence.reportingTo(new ProcessFigures(loop, presence, tls, disk)::report);
     }
 
     private void report(Condition now) {
@@ -38,6 +43,8 @@ final class ProcessFigures {
         Map<String, Long> figures = new TreeMap<>(now.figures());
         figures.put(Condition.CPU_MICROS, cpuMicros);
         tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
-        presence.report(new Condition(now.waitingFor(), figures, now.problems()));
+        List<String> problems = new ArrayList<>(now.problems());
+        problems.addAll(disk.problems());
+        presence.report(new Condition(now.waitingFor(), figures, problems));
     }
 }
