@@ -7,6 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -21,6 +23,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -37,11 +40,16 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final byte[] EMPTY = {};
+    private static final String FULL = "the node holds too many requests; send it again later";
 
-    /** The bytes that all of a server's connections hold. */
-    static final class Held {
-        private long bytes;
-    }
+    /** An answer of this size is always sent, so health and acknowledgements never wait for room. */
+    private static final int SMALL_ANSWER_BYTES = 64 << 10;
+
+    /** How long a client may take to send a body or read an answer before others may have its room. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    /** The same for the answer to a change, which a client that has not given up by then must not lose. */
+    private static final Duration CHANGE_GRACE = Duration.ofSeconds(30);
 
     private enum State {
         READING,
@@ -52,7 +60,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final EventLoop loop;
     private final HttpServer.Limits limits;
-    private final Held held;
+    private final HttpMemory requests;
+    private final HttpMemory reads;
     private final HttpServer.Handler handler;
 
     /** What was decoded behind the request being answered. The socket is not read while there is any. */
@@ -60,7 +69,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private State state = State.READING;
     private boolean draining;
-    private long holdingBytes;
+    private boolean inputEnded;
+    private HttpMemory.Share share;
 
     /** The request whose body is wanted. */
     private @Nullable HttpRequest head;
@@ -68,11 +78,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private byte[] body = EMPTY;
     private int bodyLength;
 
-    HttpConnection(EventLoop loop, HttpServer.Limits limits, Held held, HttpServer.Handler handler) {
+    HttpConnection(
+            EventLoop loop,
+            HttpServer.Limits limits,
+            HttpMemory requests,
+            HttpMemory reads,
+            HttpServer.Handler handler) {
         this.loop = loop;
         this.limits = limits;
-        this.held = held;
+        this.requests = requests;
+        this.reads = reads;
+        this.share = requests.hold(0);
         this.handler = handler;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        // Some clients close their half after the request, and still wait for its answer.
+        context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     }
 
     @Override
@@ -85,13 +108,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && state != State.HANDLING) {
             context.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            drain(context.channel());
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (state != State.HANDLING) {
-            hold(0);
+            share.release();
         }
         state = State.CLOSED;
         drain(context.channel());
@@ -126,7 +152,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } finally {
             draining = false;
         }
-        channel.config().setAutoRead(waiting.isEmpty());
+        if (!inputEnded) {
+            channel.config().setAutoRead(waiting.isEmpty());
+        } else if (state == State.READING) {
+            channel.close();
+        }
     }
 
     private void take(Channel channel, HttpObject message) {
@@ -161,6 +191,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ByteBuf bytes = content.content();
         int length = bodyLength + bytes.readableBytes();
         if (length > body.length) {
+            share.release();
             Reply refusal = refusalFor(length);
             if (refusal != null) {
                 reply(channel, request, refusal, true);
@@ -168,7 +199,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             long expected = HttpUtil.getContentLength(request, (long) limits.bodyBytes());
             body = Arrays.copyOf(body, (int) Math.max(length, Math.min(expected, 4L * length)));
-            hold(body.length);
+            share = requests.hold(body.length)
+                    .awaitingClient(GRACE, () -> reply(channel, request, handler.refusal(429, FULL), true));
         }
         bytes.readBytes(body, bodyLength, bytes.readableBytes());
         bodyLength = length;
@@ -181,14 +213,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (bodyBytes > limits.bodyBytes()) {
             return handler.refusal(413, "the request's body is larger than " + limits.bodyBytes() + " bytes");
         }
-        if (held.bytes - holdingBytes + bodyBytes > limits.heldBytes()) {
-            return handler.refusal(429, "the node holds too many requests; send it again later");
-        }
-        return null;
+        return requests.makeRoom(bodyBytes) ? null : handler.refusal(429, FULL);
     }
 
     private void handle(Channel channel, HttpRequest request, byte[] whole) {
         state = State.HANDLING;
+        share.release();
+        share = requests.hold(whole.length);
         Call call = new Call(request.method().name(), request.uri(), request.headers(), whole);
         CompletableFuture.completedFuture(call)
                 .thenCompose(handler::answer)
@@ -198,9 +229,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                 LOG.error("{} {} failed", call.method(), call.uri(), error);
                             }
                             Reply answer = error == null ? reply : handler.refusal(500, "see the node's log");
-                            reply(channel, request, answer, true);
+                            reply(channel, request, holdAnswer(channel, call, answer), true);
                         }),
                         loop);
+    }
+
+    /** Returns what to send: the answer, or a refusal if it is that of a read and there is no room for it. */
+    private Reply holdAnswer(Channel channel, Call call, Reply answer) {
+        share.release();
+        int bytes = answer.body().length;
+        if (bytes <= SMALL_ANSWER_BYTES) {
+            return answer;
+        }
+        if (!handler.onlyReads(call)) {
+            share = requests.hold(bytes).awaitingClient(CHANGE_GRACE, channel::close);
+        } else if (reads.makeRoom(bytes)) {
+            share = reads.hold(bytes).awaitingClient(GRACE, channel::close);
+        } else {
+            return handler.refusal(429, "the node holds too many unsent answers; send it again later");
+        }
+        return answer;
     }
 
     private void reply(Channel channel, HttpRequest request, Reply reply, boolean reusable) {
@@ -212,11 +260,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         head = null;
         body = EMPTY;
         bodyLength = 0;
-        hold(response.content().readableBytes());
         state = State.REPLYING;
         response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
         channel.writeAndFlush(response).addListener(sent -> {
-            hold(0);
+            share.release();
             if (sent.isSuccess() && keepAlive) {
                 state = State.READING;
             } else {
@@ -235,10 +282,5 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length);
         reply.headers().forEach(response.headers()::set);
         return response;
-    }
-
-    private void hold(long bytes) {
-        held.bytes += bytes - holdingBytes;
-        holdingBytes = bytes;
     }
 }

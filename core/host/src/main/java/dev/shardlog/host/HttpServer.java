@@ -48,13 +48,19 @@ public final class HttpServer implements AutoCloseable {
         default @Nullable Reply screen(HttpRequest head) {
             return null;
         }
+
+        /** Whether the call changes nothing, so that its answer may be dropped for a 429. */
+        default boolean onlyReads(Call call) {
+            return call.method().equals("GET") || call.method().equals("HEAD");
+        }
     }
 
     /**
      * Bounds a server's memory.
      *
      * @param bodyBytes the largest request body
-     * @param heldBytes requests are refused while this much is held in bodies and unsent answers
+     * @param heldBytes the most that bodies and the unsent answers to changes may hold. The unsent answers to reads may
+     *     hold as much again, so that readers never keep out a writer
      */
     public record Limits(int bodyBytes, long heldBytes) {
         /** Holds up to an eighth of the heap, and at least two of the largest bodies. */
@@ -80,7 +86,8 @@ public final class HttpServer implements AutoCloseable {
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
                 .setMaxChunkSize(CHUNK_BYTES);
-        HttpConnection.Held held = new HttpConnection.Held();
+        HttpMemory requests = new HttpMemory(loop, limits.heldBytes());
+        HttpMemory reads = new HttpMemory(loop, limits.heldBytes());
         this.listener = Sockets.listen(
                 loop,
                 address,
@@ -89,7 +96,7 @@ public final class HttpServer implements AutoCloseable {
                         new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
                         new HttpRequestDecoder(decoding),
                         new HttpResponseEncoder(),
-                        new HttpConnection(loop, limits, held, handler)));
+                        new HttpConnection(loop, limits, requests, reads, handler)));
     }
 
     public int port() {

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest implements HttpServer.Handler {
     private static final int BODY_LIMIT = 1000;
+    /** More than a socket's buffers take. */
+    private static final int LARGE_BYTES = 32 << 20;
+
     private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
@@ -37,6 +40,7 @@ class HttpServerTest implements HttpServer.Handler {
         Reply echo = refusal(200, call.uri() + ":" + call.body().length);
         return switch (call.uri()) {
             case "/slow" -> loop.sleep(Duration.ofMillis(30)).thenApply(done -> echo);
+            case "/large" -> completedFuture(Reply.of(200, "text/plain", new byte[LARGE_BYTES]));
             case "/broken" -> throw new IllegalStateException("a bug");
             case "/held" -> {
                 heldCall.complete(call);
@@ -109,6 +113,50 @@ class HttpServerTest implements HttpServer.Handler {
         heldReply.complete(refusal(200, "released"));
         assertThat(answers(holder)).startsWith("200", "<released>");
         assertThat(answers(send(post("/a", BODY_LIMIT) + LAST))).startsWith("200");
+    }
+
+    @Test
+    void aStalledReaderKeepsOutNoSmallAnswerAndLosesItsRoom() throws Exception {
+        String large = "GET /large HTTP/1.1\r\nConnection: close\r\n\r\n";
+        try (Socket stalled = send(large)) {
+            assertThat(stalled.getInputStream().read()).isEqualTo('H');
+            assertThat(answers(send(post("/write", BODY_LIMIT) + LAST)))
+                    .containsExactly("200", "</write:1000>", "200", "</last:0>");
+            while (answers(send(large)).getFirst().equals("429")) {
+                Thread.sleep(100);
+            }
+            assertThat(stalled.getInputStream().readAllBytes().length).isLessThan(LARGE_BYTES);
+        }
+    }
+
+    @Test
+    void aStalledSenderIsRefusedOnceItsRoomIsNeeded() throws Exception {
+        String whole = post("/stalled", BODY_LIMIT);
+        try (Socket stalled = send(whole.substring(0, whole.length() - 1))) {
+            while (stalled.getInputStream().available() == 0) {
+                Thread.sleep(100);
+                answers(send(post("/a", BODY_LIMIT) + LAST));
+            }
+            assertThat(answers(send(post("/a", BODY_LIMIT) + LAST))).startsWith("200");
+            stalled.getOutputStream().write(("x" + LAST).getBytes(UTF_8));
+            assertThat(answers(stalled)).startsWith("429").endsWith("200", "</last:0>");
+        }
+    }
+
+    @Test
+    void aClientThatHasClosedItsHalfGetsEveryAnswer() throws IOException {
+        Socket socket = send(post("/slow", 1) + post("/slow", 2));
+        socket.shutdownOutput();
+        assertThat(answers(socket)).containsExactly("200", "</slow:1>", "200", "</slow:2>");
+    }
+
+    @Test
+    void aBodyThatEndsEarlyIsNotHandled() throws IOException {
+        for (String whole : List.of(post("/cut", 100), chunked(2, 50))) {
+            Socket socket = send(whole.substring(0, whole.length() - 5));
+            socket.shutdownOutput();
+            assertThat(answers(socket)).doesNotContain("200");
+        }
     }
 
     @Test

@@ -48,10 +48,13 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks each request's token, hands it to its endpoint, and words the answer. */
@@ -67,6 +70,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Gzip gzip;
     private final RouteTable routes;
     private final Arrivals arrivals;
+    private final Supplier<Reply> about;
 
     /** Call this on {@code loop}, where everything that is passed must live. */
     public static Gateway connect(
@@ -100,7 +104,8 @@ public final class Gateway implements HttpServer.Handler {
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
         ReplicaEndpoints replicas = new ReplicaEndpoints(search);
 
-        routes.add(ANY_TOKEN, "GET /", nodes::about);
+        this.about = nodes::about;
+        routes.add(ANY_TOKEN, "GET /", call -> completedFuture(about.get()));
         routes.add(MONITOR, "GET /metrics", metrics::scrape);
         routes.add(MONITOR, "GET /_cluster/health", nodes::health);
         routes.add(MONITOR, "GET /_cluster/status", nodes::status);
@@ -156,12 +161,22 @@ public final class Gateway implements HttpServer.Handler {
         if (file != null) {
             return file;
         }
+        if (isLoadBalancersCheck(head)) {
+            return about.get();
+        }
         try {
             tokens.identify(Authorization.token(head.headers()));
             return null;
         } catch (Failure refused) {
             return turnAway(refused);
         }
+    }
+
+    /** A token that is shown is checked, since clients try theirs on this path. */
+    private static boolean isLoadBalancersCheck(HttpRequest head) {
+        return head.uri().equals("/")
+                && (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD))
+                && !head.headers().contains(HttpHeaderNames.AUTHORIZATION);
     }
 
     private Reply turnAway(Failure refused) {
@@ -193,6 +208,12 @@ public final class Gateway implements HttpServer.Handler {
 
     private Failure explained(Permission permission, Failure failure) {
         return failure.isTransient() && permission == WRITE ? fullDisks.explain(failure) : failure;
+    }
+
+    @Override
+    public boolean onlyReads(HttpServer.Call request) {
+        Permission needed = routes.match(request, Principal.CLUSTER, 0).permission();
+        return needed != WRITE && needed != OPERATE;
     }
 
     @Override

@@ -107,6 +107,10 @@ class ActionsTest {
         postGzipped(gzip("{\"merge\":{}}\n".getBytes(UTF_8))).isRefusal(400, "[merge]");
         postGzipped(gzip(new byte[Limits.REQUEST_BYTES + 1])).isRefusal(413, "inflates");
         postGzipped(Arrays.copyOf(gzip(new byte[100_000]), 40)).isRefusal(400, "gzip");
+        byte[] member = gzip("{\"delete\":{\"_index\":\"shop\",\"_id\":\"1\"}}\n".getBytes(UTF_8));
+        byte[] cutInSecondHeader = Arrays.copyOf(member, member.length + 5);
+        System.arraycopy(member, 0, cutInSecondHeader, member.length, 5);
+        postGzipped(cutInSecondHeader).isRefusal(400, "gzip");
     }
 
     @Test

@@ -43,6 +43,15 @@ class RoutingTest {
     }
 
     @Test
+    void aLoadBalancersCheckNeedsNoToken() {
+        assertThat(served.start("GET", "/", new byte[0], "Accept", "*/*").join().status())
+                .isEqualTo(200);
+        served.start("GET", "/_cluster/health", new byte[0], "Accept", "*/*")
+                .join()
+                .isRefusal(401, "token");
+    }
+
+    @Test
     void namesWhatIsNotSupported() {
         served.get("/_cat/indices").isRefusal(400, "GET /_cat/indices is not supported");
         served.send("PUT", "/_template", "").isRefusal(400, "not supported");

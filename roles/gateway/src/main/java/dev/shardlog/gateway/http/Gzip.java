@@ -6,7 +6,6 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Inflates requests and deflates answers, off the loop. The server cannot see what inflating adds, so that is bounded here. */
 public final class Gzip {
@@ -54,7 +53,11 @@ public final class Gzip {
     }
 
     private byte[] inflate(byte[] compressed) {
-        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed), 1 << 16)) {
+        // The JDK's reader takes a body that is cut inside a later member's header for a whole one.
+        try (InputStream in = GzipCompressorInputStream.builder()
+                .setByteArray(compressed)
+                .setDecompressConcatenated(true)
+                .get()) {
             byte[] body = in.readNBytes(limits.bodyBytes() + 1);
             if (body.length > limits.bodyBytes()) {
                 throw new Failure(

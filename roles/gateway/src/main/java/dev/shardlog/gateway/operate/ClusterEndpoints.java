@@ -60,10 +60,9 @@ public final class ClusterEndpoints {
     }
 
     /** It asks nobody, so clients use it to tell a hung node from a slow request. */
-    public CompletableFuture<Reply> about(ApiCall call) {
+    public Reply about() {
         String id = metadata.state().settings().id();
-        return completedFuture(
-                Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves")));
+        return Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves"));
     }
 
     public CompletableFuture<Reply> health(ApiCall call) {
