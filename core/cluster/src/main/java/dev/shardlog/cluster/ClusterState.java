@@ -58,10 +58,19 @@ public record ClusterState(
 
     /** Returns the next version, or throws a {@link Failure} if the command is refused. It is deterministic. */
     public ClusterState apply(Command command) {
+        return apply(command, false);
+    }
+
+    /** As {@link #apply}, by the rules of 0.2.0 and earlier, whose logs hold commands and not their results. */
+    public ClusterState replay(Command command) {
+        return apply(command, true);
+    }
+
+    private ClusterState apply(Command command, boolean replaysOldLog) {
         if ((version == 0) != (command instanceof Command.Create)) {
             throw Failure.conflict(version == 0 ? "the cluster has not been created" : "the cluster exists already");
         }
-        Draft draft = new Draft(this);
+        Draft draft = new Draft(this, replaysOldLog);
         command.applyTo(draft);
         return draft.finish();
     }

@@ -19,6 +19,7 @@ public final class Draft {
     ClusterState.Order order;
     List<Plan> plans;
     Command.@Nullable Signed signature;
+    private final boolean replaysOldLog;
     private List<HistoryEvent> history;
     private @Nullable NavigableMap<String, BackendSpec> backends;
     private @Nullable NavigableMap<String, Member> members;
@@ -27,12 +28,18 @@ public final class Draft {
     private @Nullable NavigableSet<Long> fences;
     private @Nullable NavigableMap<String, Stored> values;
 
-    Draft(ClusterState before) {
+    Draft(ClusterState before, boolean replaysOldLog) {
+        this.replaysOldLog = replaysOldLog;
         this.before = before;
         this.settings = before.settings();
         this.order = before.order();
         this.plans = before.plans();
         this.history = before.history();
+    }
+
+    /** Whether the command comes from a log of 0.2.0 or earlier, and must do exactly what it did in that release. */
+    boolean replaysOldLog() {
+        return replaysOldLog;
     }
 
     long version() {

@@ -1,6 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Condition;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,11 @@ public interface Metadata {
      * command's refusal, or with {@code UNKNOWN} if no leader has answered within about two seconds.
      */
     CompletableFuture<ClusterState> commit(Command command);
+
+    /** As {@link #commit(Command)}, but resends for this long to learn the outcome. */
+    default CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        return commit(command);
+    }
 
     /**
      * Returns a state that reflects every command committed before this call, or fails transiently within about
