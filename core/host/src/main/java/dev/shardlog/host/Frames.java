@@ -24,7 +24,7 @@ import java.util.List;
  * has a name: its {@link dev.shardlog.runtime.WireName}.
  */
 final class Frames {
-    static final byte VERSION = 2;
+    static final byte VERSION = 1;
 
     static final byte HANDSHAKE = 1;
     static final byte REQUEST = 2;

@@ -25,10 +25,16 @@ final class Handshake {
     private static final int NONCE_BYTES = 16;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    record Challenge(String clusterId, byte[] nonce) {}
+    /**
+     * Rises only when two releases cannot talk at all. Releases up to 0.2.0 send none, which reads as 0, and they can
+     * still read the failure that says so.
+     */
+    private static final int PROTOCOL = 1;
+
+    record Challenge(int protocol, String clusterId, byte[] nonce) {}
 
     /** A client's proof is its token. */
-    record Response(boolean node, byte[] nonce, byte[] proof) {
+    record Response(int protocol, boolean node, byte[] nonce, byte[] proof) {
         String token() {
             return new String(proof, UTF_8);
         }
@@ -45,18 +51,26 @@ final class Handshake {
     }
 
     Challenge challenge() {
-        return new Challenge(credentials.clusterId(), nonce());
+        return new Challenge(PROTOCOL, credentials.clusterId(), nonce());
+    }
+
+    /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
+    static void checkProtocol(int theirs) {
+        if (theirs < PROTOCOL) {
+            throw denied("shardlog 0.2.0 and earlier cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
+        }
     }
 
     Response respond(Challenge challenge) {
+        checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
-            return new Response(false, new byte[0], credentials.token().getBytes(UTF_8));
+            return new Response(PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8));
         }
         if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");
         }
         byte[] nonce = nonce();
-        return new Response(true, nonce, proof("dialer", challenge, nonce));
+        return new Response(PROTOCOL, true, nonce, proof("dialer", challenge, nonce));
     }
 
     Welcome admitNode(Challenge challenge, Response response) {

@@ -1,5 +1,9 @@
 package dev.shardlog.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Map;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -213,6 +217,17 @@ class SocketNetworkTest {
                 .hasMessageContaining("secret is wrong");
         assertThatThrownBy(new End(Credentials.node("other", "secret", "token")).call(address, echo)::join)
                 .hasMessageContaining("another cluster");
+    }
+
+    @Test
+    void aClientOfTheLastReleaseIsRefusedByName() throws IOException {
+        ByteBuf hello = Frames.encode(Frames.HANDSHAKE, 0, Map.of("node", false, "nonce", new byte[0], "proof", "token".getBytes(UTF_8)));
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("DENIED", "shardlog 0.2.0");
+        } finally {
+            hello.release();
+        }
     }
 
     @Test
