@@ -77,6 +77,16 @@ public record Plan(
         return shards(state).stream().allMatch(shard -> shard.hasArrived() || held.contains(shard.number()));
     }
 
+    /** Whether it has paused by itself after its first wave. */
+    boolean isHolding() {
+        return phase == Phase.PAUSED && !reason.isEmpty();
+    }
+
+    Plan withoutHold() {
+        Pacing unheld = new Pacing(pacing.canary(), pacing.wave(), false, pacing.soakMillis(), pacing.maxP99Millis(), pacing.maxRefusedPercent());
+        return new Plan(order, to, unheld, origins, waves, released, phase, step, undoneBy, reason);
+    }
+
     Plan next(int nowReleased, Phase now, String why) {
         return new Plan(order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why);
     }

@@ -83,10 +83,15 @@ final class Plans {
                 .toList();
     }
 
-    /** A plan that paused by itself has soaked already, so its next wave goes at once. */
+    /** A plan that holds has soaked already, so its next wave goes at once, unless the first has fallen back since. */
     private static Plan resume(Draft draft, Plan plan) {
-        int released = plan.released() + (plan.reason().isEmpty() ? 0 : 1);
-        return noted(draft, plan.next(released, Plan.Phase.RUNNING, ""), "resumed");
+        Plan running = plan.next(plan.released(), Plan.Phase.RUNNING, "");
+        if (plan.isHolding()) {
+            running = draft.replaysOldLog() || plan.hasCaughtUp(draft.before)
+                    ? plan.next(plan.released() + 1, Plan.Phase.RUNNING, "")
+                    : running.withoutHold();
+        }
+        return noted(draft, running, "resumed");
     }
 
     private static Plan advance(Draft draft, Plan plan) {
@@ -111,10 +116,20 @@ final class Plans {
         draft.order = new ClusterState.Order(order, 0);
         for (Shard shard : plan.shards(draft.before)) {
             String origin = requireNonNull(plan.origins().get(shard.number()));
+            if (!draft.replaysOldLog() && !origin.equals(shard.target()) && isDismantled(draft.before, origin)) {
+                throw Failure.conflict("backend '" + origin + "' has lost its servers; add some, or switch to another");
+            }
             draft.changeShard(
                     shard.number(), same -> same.ordered(origin, order).cleared());
         }
         return noted(draft, plan.undone(order, reason), "rolled back" + (reason.isEmpty() ? "" : ": " + reason));
+    }
+
+    /** Whether removals have left it too few servers to take a write. Those that are down count, since they may return. */
+    private static boolean isDismantled(ClusterState state, String backend) {
+        List<Member> servers = state.members().values().stream().filter(member -> member.backend().equals(backend)).toList();
+        long staying = servers.stream().filter(member -> state.settings().expected().containsKey(member.name())).count();
+        return staying < servers.size() && staying < (state.backend(backend).servedBy() == Role.BROKER ? 2 : 1);
     }
 
     private static Plan noted(Draft draft, Plan plan, String what) {

@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import java.util.function.LongSupplier;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -17,19 +18,20 @@ import java.util.function.Function;
 /** Copies an ended segment, block for block, into a new loglet. Offsets stay as they are, and so positions do. */
 public final class SegmentCopy implements Loglet.Listener {
     private static final int STEP_BYTES = 4 << 20;
+    private static final int RATE_CHECKS_PER_SECOND = 2;
     private static final Duration STEP_LIMIT = Duration.ofSeconds(20);
 
     private final Loop loop;
     private final Loglet source;
     private final SegmentId id;
     private final long length;
-    private final long bytesPerSecond;
+    private final LongSupplier bytesPerSecond;
     private final Loglet.Appender appender;
     private final CompletableFuture<Done> copied = new CompletableFuture<>();
     private CompletableFuture<Done> confirmed = new CompletableFuture<>();
     private long sent;
 
-    private SegmentCopy(Loop loop, Loglet source, Loglet target, SegmentId id, long length, long bytesPerSecond) {
+    private SegmentCopy(Loop loop, Loglet source, Loglet target, SegmentId id, long length, LongSupplier bytesPerSecond) {
         this.loop = loop;
         this.source = source;
         this.id = id;
@@ -38,14 +40,18 @@ public final class SegmentCopy implements Loglet.Listener {
         this.appender = target.open(this);
     }
 
-    /** Completes when all of the copy is durable. After a failure, another attempt needs another id. */
+    /**
+     * Completes when all of the copy is durable. After a failure, another attempt needs another id.
+     *
+     * @param bytesPerSecond asked again all the time; 0 ends the copy
+     */
     public static CompletableFuture<Done> run(
             Loop loop,
             Function<String, Backend> backends,
             Segment segment,
             SegmentId id,
             Destination to,
-            long bytesPerSecond) {
+            LongSupplier bytesPerSecond) {
         SegmentCopy copy = new SegmentCopy(
                 loop,
                 new ChainReader(backends).loglet(segment),
@@ -62,7 +68,7 @@ public final class SegmentCopy implements Loglet.Listener {
             copied.complete(Done.DONE);
             return;
         }
-        int stepBytes = (int) Math.min(STEP_BYTES, bytesPerSecond);
+        int stepBytes = Math.clamp(bytesPerSecond.getAsLong(), 1, STEP_BYTES);
         CompletableFuture<Done> paced = source.read(sent, length, stepBytes).thenCompose(blocks -> {
             confirmed = new CompletableFuture<>();
             long bytes = 0;
@@ -74,9 +80,20 @@ public final class SegmentCopy implements Loglet.Listener {
             }
             return loop.within(STEP_LIMIT, "copying to " + id, confirmed)
                     .thenCombine(
-                            loop.sleep(Duration.ofSeconds(bytes).dividedBy(bytesPerSecond)), (one, other) -> Done.DONE);
+                            pace(bytes), (one, other) -> Done.DONE);
         });
         loop.when(paced, done -> step(), copied::completeExceptionally);
+    }
+
+    /** Waits for as long as these bytes take at the rate, which may change meanwhile. */
+    private CompletableFuture<Done> pace(long bytes) {
+        long rate = bytesPerSecond.getAsLong();
+        if (rate == 0) {
+            return CompletableFuture.failedFuture(Failure.conflict("the copy is no longer wanted"));
+        }
+        long part = Math.min(bytes, Math.ceilDiv(rate, RATE_CHECKS_PER_SECOND));
+        CompletableFuture<Done> slept = loop.sleep(Duration.ofSeconds(part).dividedBy(rate));
+        return part == bytes ? slept : slept.thenCompose(done -> pace(bytes - part));
     }
 
     @Override

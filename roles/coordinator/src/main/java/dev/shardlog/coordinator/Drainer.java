@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -83,6 +84,12 @@ final class Drainer {
                 .anyMatch(first -> first.name().equals(name));
     }
 
+    /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended or turned elsewhere. */
+    private long rateOfOneCopy(String from, String to) {
+        BackendSpec.Drain drain = metadata.state().backend(from).drain();
+        return drain == null || !drain.to().equals(to) ? 0 : Math.max(1, drain.bytesPerSecond() / Math.max(1, copying.size()));
+    }
+
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {
         int shard = segment.id().shard();
         Optional<Placement> placement = backends.apply(drain.to()).place(shard);
@@ -91,10 +98,7 @@ final class Drainer {
         } else if (copying.add(shard)) {
             Destination to = new Destination(drain.to(), placement.get());
             SegmentId id = Chain.copyId(shard, copies + 1);
-            long rate = Math.max(
-                    1,
-                    drain.bytesPerSecond()
-                            / Math.min(AT_ONCE, metadata.state().shards().size()));
+            LongSupplier rate = () -> rateOfOneCopy(segment.backend(), drain.to());
             loop.when(
                     metadata.commit(new CopyCommand.BeginCopy(id))
                             .thenCompose(granted -> SegmentCopy.run(loop, backends, segment, id, to, rate))

@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Plan;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,6 +97,31 @@ class ChangesTest {
                 .forEach(name -> dismiss(scene, name));
         assertThat(scene.shard(0).chain().head()).isZero();
         assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aDrainsNewRateReachesTheCopiesUnderWay() {
+        Scene scene = loaded(BROKERS);
+        scene.switchTo(OBJECTS);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 4)));
+        scene.runMillis(2000);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
+        scene.runMillis(3000);
+        assertThat(scene.cluster.state().isInUse(BROKERS)).isFalse();
+        assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    void aRollbackToABackendWithNoServersIsRefused() {
+        Scene scene = loaded(BROKERS);
+        scene.switchTo(OBJECTS);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
+        scene.cluster.names(Role.BROKER).forEach(name -> dismiss(scene, name));
+        Plan plan = scene.cluster.state().plans().getLast();
+        assertThatThrownBy(() -> scene.world.await(scene.clients.steer(plan, OrderCommand.Steer.Turn.ROLL_BACK)))
+                .hasMessageContaining("backend 'brokers' has lost its servers");
+        assertThat(scene.cluster.state().isDesired(BROKERS)).isFalse();
     }
 
     @Test

@@ -137,6 +137,22 @@ class PlanTest {
     }
 
     @Test
+    void resumingReleasesNoWaveWhileTheCanaryHasFallenBack() {
+        order(new Pacing(3, 0, true, 500, 0, null));
+        await(Phase.PAUSED);
+        SimBucket.Rule stall = scene.cluster.bucket().hold(call -> true);
+        scene.until("the canary has fallen back", () -> onObjects().isEmpty());
+        steer(Turn.RESUME);
+        scene.runMillis(3000);
+        assertThat(plan().released()).isOne();
+
+        stall.lift();
+        await(Phase.DONE);
+        assertThat(onObjects()).hasSize(8);
+        assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
     void theGuardRollsBackASlowTargetBeforeTheSecondWave() {
         scene.cluster.bucket().setSpeed(SimBucket.Speed.S3);
         order(new Pacing(2, 0, false, Pacing.LEAST_GUARDED_SOAK_MILLIS, 50, null));
