@@ -2,6 +2,7 @@ package dev.shardlog.client.api;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer of {@code GET /_log/consumers}. */
 public record ConsumerList(List<ConsumerView> consumers) {
@@ -13,9 +14,16 @@ public record ConsumerList(List<ConsumerView> consumers) {
      * @param heldBytes the size of the ended segments that it still needs
      * @param overdueBytes the part of that whose retention has passed
      * @param positions for each shard, the first position that it still needs
+     * @param owner the name of the token that may commit it
      */
     public record ConsumerView(
-            String name, boolean indexer, long lag, long heldBytes, long overdueBytes, Map<Integer, Long> positions) {}
+            String name,
+            boolean indexer,
+            long lag,
+            long heldBytes,
+            long overdueBytes,
+            Map<Integer, Long> positions,
+            @Nullable String owner) {}
 
     /** The body of {@code POST /_log/consumers/NAME/_commit}. */
     public record Commit(Map<Integer, Long> positions) {}

@@ -217,6 +217,11 @@ public final class HttpApi implements AutoCloseable {
         return done("POST", "/_log/consumers/" + escape(consumer) + "/_commit", new ConsumerList.Commit(positions));
     }
 
+    /** Makes the token of this name the only one that may commit a consumer. */
+    public CompletableFuture<Done> assignConsumer(String name, String token) {
+        return done("PUT", "/_log/consumers/" + escape(name) + "/_owner", Map.of("token", token));
+    }
+
     public CompletableFuture<Done> removeConsumer(String name) {
         return done("DELETE", "/_log/consumers/" + escape(name), null);
     }

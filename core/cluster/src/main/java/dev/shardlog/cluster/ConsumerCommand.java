@@ -5,34 +5,45 @@ import dev.shardlog.runtime.WireName;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A change to the consumers that hold back cleanup. */
 public sealed interface ConsumerCommand extends Command {
     /** Registers a consumer at the head of every shard, unless it is registered. */
     @WireName("Subscribe")
-    record Subscribe(String name) implements ConsumerCommand {
+    record Subscribe(String name, @Nullable String token) implements ConsumerCommand {
+        public Subscribe(String name) {
+            this(name, null);
+        }
+
         @Override
         public void applyTo(Draft draft) {
             NavigableMap<Integer, Long> heads = new TreeMap<>();
             draft.before
                     .shards()
                     .forEach(shard -> heads.put(shard.number(), shard.chain().head()));
-            draft.consumers().putIfAbsent(name, new Subscription(draft.version(), false, heads));
+            draft.consumers().putIfAbsent(name, new Subscription(draft.version(), false, heads, token));
         }
     }
 
     /** A consumer no longer needs anything below these positions. They never move back. */
     @WireName("Pass")
-    record Pass(String name, long generation, Map<Integer, Long> positions) implements ConsumerCommand {
+    record Pass(
+            String name,
+            long generation,
+            Map<Integer, Long> positions,
+            @Nullable String token) implements ConsumerCommand {
+        public Pass(String name, long generation, Map<Integer, Long> positions) {
+            this(name, generation, positions, null);
+        }
+
         @Override
         public void applyTo(Draft draft) {
-            Subscription consumer = draft.before.consumers().get(name);
-            if (consumer == null || consumer.generation() != generation) {
-                throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
-            }
+            Subscription consumer = registered(draft, name, generation);
+            consumer.checkOwner(name, token);
             NavigableMap<Integer, Long> passed = new TreeMap<>(consumer.positions());
             passed.replaceAll((shard, position) -> Math.max(position, positions.getOrDefault(shard, 0L)));
-            draft.consumers().put(name, new Subscription(generation, consumer.indexer(), passed));
+            draft.consumers().put(name, new Subscription(generation, consumer.indexer(), passed, token));
         }
     }
 
@@ -47,5 +58,24 @@ public sealed interface ConsumerCommand extends Command {
                 draft.note(0, "dropped the consumer " + name);
             }
         }
+    }
+
+    /** An operator gives a consumer to another token. */
+    @WireName("Reassign")
+    record Reassign(String name, long generation, String token) implements ConsumerCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Subscription consumer = registered(draft, name, generation);
+            draft.consumers().put(name, new Subscription(generation, consumer.indexer(), consumer.positions(), token));
+            draft.note(0, "assigned the consumer " + name + " to the token " + token);
+        }
+    }
+
+    private static Subscription registered(Draft draft, String name, long generation) {
+        Subscription consumer = draft.before.consumers().get(name);
+        if (consumer == null || consumer.generation() != generation) {
+            throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+        }
+        return consumer;
     }
 }

@@ -83,7 +83,13 @@ public record Plan(
     }
 
     Plan withoutHold() {
-        Pacing unheld = new Pacing(pacing.canary(), pacing.wave(), false, pacing.soakMillis(), pacing.maxP99Millis(), pacing.maxRefusedPercent());
+        Pacing unheld = new Pacing(
+                pacing.canary(),
+                pacing.wave(),
+                false,
+                pacing.soakMillis(),
+                pacing.maxP99Millis(),
+                pacing.maxRefusedPercent());
         return new Plan(order, to, unheld, origins, waves, released, phase, step, undoneBy, reason);
     }
 

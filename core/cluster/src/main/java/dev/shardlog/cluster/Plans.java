@@ -127,8 +127,12 @@ final class Plans {
 
     /** Whether removals have left it too few servers to take a write. Those that are down count, since they may return. */
     private static boolean isDismantled(ClusterState state, String backend) {
-        List<Member> servers = state.members().values().stream().filter(member -> member.backend().equals(backend)).toList();
-        long staying = servers.stream().filter(member -> state.settings().expected().containsKey(member.name())).count();
+        List<Member> servers = state.members().values().stream()
+                .filter(member -> member.backend().equals(backend))
+                .toList();
+        long staying = servers.stream()
+                .filter(member -> state.settings().expected().containsKey(member.name()))
+                .count();
         return staying < servers.size() && staying < (state.backend(backend).servedBy() == Role.BROKER ? 2 : 1);
     }
 

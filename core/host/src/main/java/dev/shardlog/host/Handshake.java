@@ -57,14 +57,16 @@ final class Handshake {
     /** Throws a {@code DENIED} failure if the other end is too old. The later of two releases decides. */
     static void checkProtocol(int theirs) {
         if (theirs < PROTOCOL) {
-            throw denied("shardlog 0.2.0 and earlier cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
+            throw denied(
+                    "shardlog 0.2.0 and earlier cannot talk to later releases; stop and upgrade every node, and build Java programs again on the new client");
         }
     }
 
     Response respond(Challenge challenge) {
         checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
-            return new Response(PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8));
+            return new Response(
+                    PROTOCOL, false, new byte[0], credentials.token().getBytes(UTF_8));
         }
         if (!challenge.clusterId().equals(credentials.clusterId())) {
             throw denied("it belongs to another cluster");

@@ -1,9 +1,6 @@
 package dev.shardlog.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Map;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.ByteBuf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +13,8 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -221,10 +221,12 @@ class SocketNetworkTest {
 
     @Test
     void aClientOfTheLastReleaseIsRefusedByName() throws IOException {
-        ByteBuf hello = Frames.encode(Frames.HANDSHAKE, 0, Map.of("node", false, "nonce", new byte[0], "proof", "token".getBytes(UTF_8)));
+        ByteBuf hello = Frames.encode(
+                Frames.HANDSHAKE, 0, Map.of("node", false, "nonce", new byte[0], "proof", "token".getBytes(UTF_8)));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
             socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
-            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("DENIED", "shardlog 0.2.0");
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .contains("DENIED", "shardlog 0.2.0");
         } finally {
             hello.release();
         }

@@ -1,6 +1,5 @@
 package dev.shardlog.log;
 
-import java.util.function.LongSupplier;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Copies an ended segment, block for block, into a new loglet. Offsets stay as they are, and so positions do. */
 public final class SegmentCopy implements Loglet.Listener {
@@ -31,7 +31,8 @@ public final class SegmentCopy implements Loglet.Listener {
     private CompletableFuture<Done> confirmed = new CompletableFuture<>();
     private long sent;
 
-    private SegmentCopy(Loop loop, Loglet source, Loglet target, SegmentId id, long length, LongSupplier bytesPerSecond) {
+    private SegmentCopy(
+            Loop loop, Loglet source, Loglet target, SegmentId id, long length, LongSupplier bytesPerSecond) {
         this.loop = loop;
         this.source = source;
         this.id = id;
@@ -79,8 +80,7 @@ public final class SegmentCopy implements Loglet.Listener {
                 bytes += block.size();
             }
             return loop.within(STEP_LIMIT, "copying to " + id, confirmed)
-                    .thenCombine(
-                            pace(bytes), (one, other) -> Done.DONE);
+                    .thenCombine(pace(bytes), (one, other) -> Done.DONE);
         });
         loop.when(paced, done -> step(), copied::completeExceptionally);
     }

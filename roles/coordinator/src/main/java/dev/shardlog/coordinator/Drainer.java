@@ -1,6 +1,5 @@
 package dev.shardlog.coordinator;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -22,6 +21,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Moves a draining backend's ended segments elsewhere, oldest first. Each copy gets an id of its own and replaces its
@@ -87,7 +87,9 @@ final class Drainer {
     /** The copies under way share the rate that the drain has now. It is 0 once the drain has ended or turned elsewhere. */
     private long rateOfOneCopy(String from, String to) {
         BackendSpec.Drain drain = metadata.state().backend(from).drain();
-        return drain == null || !drain.to().equals(to) ? 0 : Math.max(1, drain.bytesPerSecond() / Math.max(1, copying.size()));
+        return drain == null || !drain.to().equals(to)
+                ? 0
+                : Math.max(1, drain.bytesPerSecond() / Math.max(1, copying.size()));
     }
 
     private void start(Segment segment, int copies, BackendSpec.Drain drain) {

@@ -100,7 +100,7 @@ public final class Gateway implements HttpServer.Handler {
         Operators operators = new Operators(loop, metadata);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
-        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators);
+        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators, tokens::has);
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
         ReplicaEndpoints replicas = new ReplicaEndpoints(search);
 
@@ -138,6 +138,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(READ, "PUT /_log/consumers/{name}", consumers::register);
         routes.add(OPERATE, "DELETE /_log/consumers/{name}", consumers::remove);
         routes.addWithBody(READ, "POST /_log/consumers/{name}/_commit", consumers::commit);
+        routes.addWithBody(OPERATE, "PUT /_log/consumers/{name}/_owner", consumers::assign);
 
         routes.add(WRITE, "POST /_log/producers", writes::newProducer);
         routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);

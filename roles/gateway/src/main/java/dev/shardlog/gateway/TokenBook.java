@@ -71,6 +71,11 @@ public final class TokenBook implements Tokens {
         throw new Failure(Failure.Kind.DENIED, "the token is wrong or revoked");
     }
 
+    boolean has(String name) {
+        return name.equals(Principal.CLUSTER.name())
+                || metadata.state().values().containsKey(PREFIX + name);
+    }
+
     static String spell(String name, long version, String secret) {
         return "slt." + name + "." + version + "." + secret;
     }

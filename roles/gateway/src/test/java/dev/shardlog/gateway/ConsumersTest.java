@@ -1,10 +1,13 @@
 package dev.shardlog.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
+import dev.shardlog.runtime.Principal.Right;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -43,11 +46,46 @@ class ConsumersTest {
         served.api.commit("audit", Map.of(0, 8L, 2, 1L)).join();
         assertThat(commit("{'0': 2}").status()).isEqualTo(200);
         served.api.registerConsumer("audit").join();
-        assertThat(audit()).isEqualTo(new ConsumerView("audit", false, 1, 0, 0, Map.of(0, 8L, 1, 0L, 2, 1L, 3, 0L)));
+        assertThat(audit())
+                .isEqualTo(new ConsumerView("audit", false, 1, 0, 0, Map.of(0, 8L, 1, 0L, 2, 1L, 3, 0L), "cluster"));
 
         served.api.removeConsumer("audit").join();
         commit("{'0': 8}").isRefusal(404, "no consumer 'audit'");
         served.send("DELETE", "/_log/consumers/audit", "").isRefusal(404, "no consumer");
+    }
+
+    private int commitAs(String token, String consumer, int position) {
+        byte[] body = ("{\"positions\": {\"0\": " + position + "}}").getBytes(UTF_8);
+        return served.start(
+                        "POST", "/_log/consumers/" + consumer + "/_commit", body, "Authorization", "Bearer " + token)
+                .join()
+                .status();
+    }
+
+    @Test
+    void onlyItsOwnerMovesAConsumerUntilAnOperatorAssignsIt() {
+        String shop = served.api.createToken("shop", List.of(Right.READ)).join().token();
+        assertThat(commitAs(shop, "audit", 8)).isEqualTo(403);
+        served.start("PUT", "/_log/consumers/audit", new byte[0], "Authorization", "Bearer " + shop)
+                .join()
+                .isRefusal(403, "belongs to the token 'cluster'");
+        assertThat(audit().positions().values()).containsOnly(0L);
+
+        served.send("PUT", "/_log/consumers/audit/_owner", "{'token': 'shpo'}").isRefusal(404, "no token");
+        served.api.assignConsumer("audit", "shop").join();
+        assertThat(commitAs(Served.TOKEN, "audit", 8)).isEqualTo(403);
+        assertThat(commitAs(shop, "audit", 7)).isEqualTo(200);
+        assertThat(audit().positions()).containsEntry(0, 7L);
+        assertThat(served.api.history().join().history().getLast().what())
+                .isEqualTo("assigned the consumer audit to the token shop");
+    }
+
+    @Test
+    void aConsumerWithNoOwnerGoesToItsNextCommitter() {
+        served.change(cluster -> cluster.apply(new ConsumerCommand.Subscribe("old")));
+        String shop = served.api.createToken("shop", List.of(Right.READ)).join().token();
+        assertThat(commitAs(shop, "old", 0)).isEqualTo(200);
+        assertThat(commitAs(Served.TOKEN, "old", 8)).isEqualTo(403);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.OrderCommand;
-import dev.shardlog.cluster.Plan;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Registers the readers that cleanup waits for. Indexers are listed too, but only they move their own positions. */
@@ -38,8 +39,11 @@ public final class ConsumerEndpoints {
     private final Surveyor surveyor;
     private final Offload offload;
     private final Operators operators;
+    private final Predicate<String> isToken;
 
-    public ConsumerEndpoints(Metadata metadata, Surveyor surveyor, Offload offload, Operators operators) {
+    public ConsumerEndpoints(
+            Metadata metadata, Surveyor surveyor, Offload offload, Operators operators, Predicate<String> isToken) {
+        this.isToken = isToken;
         this.operators = operators;
         this.metadata = metadata;
         this.surveyor = surveyor;
@@ -72,10 +76,11 @@ public final class ConsumerEndpoints {
                             >= MAX_CONSUMERS) {
                         throw Failure.invalid("there are " + MAX_CONSUMERS + " consumers, which is the limit");
                     }
-                    return metadata.commit(new ConsumerCommand.Subscribe(name));
+                    return metadata.commit(
+                            new ConsumerCommand.Subscribe(name, call.caller().name()));
                 })
                 .thenApply(state ->
-                        Replies.ok(view(state, name, changeable(state, name), Map.of(), surveyor.nowMicros())));
+                        Replies.ok(view(state, name, owned(state, name, call), Map.of(), surveyor.nowMicros())));
     }
 
     public CompletableFuture<Reply> remove(ApiCall call) {
@@ -88,6 +93,22 @@ public final class ConsumerEndpoints {
                 .thenApply(state -> Replies.acknowledged());
     }
 
+    public CompletableFuture<Reply> assign(ApiCall call) {
+        String name = call.variable("name");
+        String token = JsonBody.parse(call.body(), "token").text("token");
+        return surveyor.synced()
+                .thenCompose(state -> {
+                    if (!isToken.test(token)) {
+                        throw new Failure(Failure.Kind.NOT_FOUND, "no token '" + token + "'");
+                    }
+                    return operators.commit(
+                            call,
+                            new ConsumerCommand.Reassign(
+                                    name, changeable(state, name).generation(), token));
+                })
+                .thenApply(state -> Replies.acknowledged());
+    }
+
     /** A position never moves back, so a mistaken one beyond the tail would give up writes that nobody has read. */
     public CompletableFuture<Reply> commit(ApiCall call) {
         String name = call.variable("name");
@@ -95,7 +116,7 @@ public final class ConsumerEndpoints {
         NavigableMap<Integer, Long> positions = new TreeMap<>();
         listed.fields().forEach(shard -> positions.put(ApiCall.shardNumber(shard), listed.number(shard)));
         return surveyor.synced().thenCompose(state -> {
-            Subscription consumer = changeable(state, name);
+            Subscription consumer = owned(state, name, call);
             if (!positions.isEmpty() && positions.lastKey() >= state.shards().size()) {
                 throw Failure.invalid("no shard " + positions.lastKey() + "; the shards are 0-"
                         + (state.shards().size() - 1));
@@ -103,7 +124,7 @@ public final class ConsumerEndpoints {
             positions
                     .entrySet()
                     .removeIf(entry -> entry.getValue() <= consumer.positions().getOrDefault(entry.getKey(), 0L));
-            if (positions.isEmpty()) {
+            if (positions.isEmpty() && consumer.owner() != null) {
                 return completedFuture(Replies.acknowledged());
             }
             List<Integer> inDoubt = positions.entrySet().stream()
@@ -113,7 +134,11 @@ public final class ConsumerEndpoints {
             return surveyor.tails(state, inDoubt)
                     .thenCompose(tails -> {
                         inDoubt.forEach(shard -> checkWithinTail(shard, requireNonNull(positions.get(shard)), tails));
-                        return metadata.commit(new ConsumerCommand.Pass(name, consumer.generation(), positions));
+                        return metadata.commit(new ConsumerCommand.Pass(
+                                name,
+                                consumer.generation(),
+                                positions,
+                                call.caller().name()));
                     })
                     .thenApply(passed -> Replies.acknowledged());
         });
@@ -127,6 +152,12 @@ public final class ConsumerEndpoints {
         if (position > tail) {
             throw Failure.invalid("position " + position + " is beyond the tail of shard " + shard + ", " + tail);
         }
+    }
+
+    private static Subscription owned(ClusterState state, String name, ApiCall call) {
+        Subscription consumer = changeable(state, name);
+        consumer.checkOwner(name, call.caller().name());
+        return consumer;
     }
 
     private static Subscription changeable(ClusterState state, String name) {
@@ -165,6 +196,13 @@ public final class ConsumerEndpoints {
             lag += Math.max(0, tails.getOrDefault(shard.number(), leastTail(shard)) - position.getValue());
         }
         Holdback held = Holdback.of(state, name, backend -> true, nowMicros);
-        return new ConsumerView(name, consumer.indexer(), lag, held.bytes(), held.overdueBytes(), consumer.positions());
+        return new ConsumerView(
+                name,
+                consumer.indexer(),
+                lag,
+                held.bytes(),
+                held.overdueBytes(),
+                consumer.positions(),
+                consumer.owner());
     }
 }

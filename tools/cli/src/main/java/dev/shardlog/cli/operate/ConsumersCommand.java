@@ -13,18 +13,26 @@ import java.io.PrintWriter;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "consumers", description = "Show who holds back cleanup, or drop a consumer.")
+@Command(name = "consumers", description = "Show who holds back cleanup, or drop or assign a consumer.")
 public final class ConsumersCommand extends CliCommand {
     @Option(
             names = "--drop",
             paramLabel = "NAME",
             description = "Let cleanup delete what it has not read. Needs --yes.")
     private @Nullable String drop;
+
+    @Option(
+            names = "--assign",
+            paramLabel = "NAME=TOKEN",
+            description = "Let only the token of that name commit a consumer.")
+    private Map<String, String> assignments = new TreeMap<>();
 
     @Option(names = "--yes", description = "Really drop it.")
     private boolean yes;
@@ -37,6 +45,9 @@ public final class ConsumersCommand extends CliCommand {
 
     @Override
     protected void run(PrintWriter out) throws IOException {
+        for (Map.Entry<String, String> each : assignments.entrySet()) {
+            cluster.ask(api -> api.assignConsumer(each.getKey(), each.getValue()));
+        }
         ConsumerList list = cluster.ask(HttpApi::consumers);
         if (drop != null) {
             ConsumerView consumer = list.consumers().stream()
@@ -69,7 +80,9 @@ public final class ConsumersCommand extends CliCommand {
                         String.format(Locale.ROOT, "%,d", consumer.lag()),
                         Sizes.of(consumer.heldBytes()),
                         Sizes.of(consumer.overdueBytes()),
-                        consumer.indexer() ? "as of its last snapshots" : ""));
+                        consumer.indexer()
+                                ? "as of its last snapshots"
+                                : consumer.owner() == null ? "" : "of the token " + consumer.owner()));
         table.print(out);
     }
 }
