@@ -125,6 +125,16 @@ final class ShardQueue {
                         + attempt.shipment().sequence + " from this producer, or the same one with other content"));
             case EXPIRED ->
                 flow.fail(new Failure(Failure.Kind.GONE, "shard " + shard + " no longer knows this producer"));
+            case DATED_AHEAD ->
+                flow.fail(Failure.invalid("the producer's id is dated ahead; get one from POST /_log/producers"));
+            case TOO_MANY_KEYS ->
+                failed(
+                        attempt,
+                        new Failure(
+                                Failure.Kind.OVERLOADED,
+                                "shard " + shard + " is at its limit of idempotency keys: " + Limits.SHARD_KEYS + " in "
+                                        + Limits.KEY_LIFETIME.toMinutes()
+                                        + " minutes, or a quarter of its writer's heap"));
             case OVERLOADED ->
                 failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
             case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));

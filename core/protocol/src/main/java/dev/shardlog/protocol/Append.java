@@ -27,7 +27,11 @@ public record Append(byte[] entries) implements Request<Append.Answers>, Request
         /** The sequence is an old one, or was used for other content. */
         CONFLICT,
         /** The shard has forgotten producers as old as this one. */
-        EXPIRED
+        EXPIRED,
+        /** The shard does not know the producer, whose id is dated ahead of the cluster's time. */
+        DATED_AHEAD,
+        /** The shard or its writer remembers as many idempotency keys as it can. */
+        TOO_MANY_KEYS
     }
 
     /**

@@ -17,5 +17,8 @@ public final class Limits {
     /** How long a shard remembers an idempotency key, at least. */
     public static final Duration KEY_LIFETIME = Duration.ofMinutes(5);
 
+    /** How many entries with idempotency keys a shard remembers at most. */
+    public static final int SHARD_KEYS = 262_144;
+
     private Limits() {}
 }

@@ -30,7 +30,7 @@ final class Meter {
         } else if (verdict == Verdict.DELAYED) {
             refused += count;
             waits[bucket] += count;
-        } else if (verdict == Verdict.OVERLOADED) {
+        } else if (verdict == Verdict.OVERLOADED || verdict == Verdict.TOO_MANY_KEYS) {
             refused += count;
         }
     }
