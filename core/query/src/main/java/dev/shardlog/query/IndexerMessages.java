@@ -59,7 +59,7 @@ public final class IndexerMessages {
      * @param scope its place in {@link Search#scopes}
      * @param exact false if {@code total} is only a lower bound
      * @param bestScore of any match, if the search tracks scores or goes by them
-     * @param best in the order in which ties are broken
+     * @param best the best first, with ties in their {@link dev.shardlog.query.model.TieOrder}
      */
     public record Part(
             int scope,

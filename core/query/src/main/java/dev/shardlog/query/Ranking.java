@@ -1,6 +1,7 @@
 package dev.shardlog.query;
 
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.TieOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,10 +17,7 @@ final class Ranking {
 
     private Ranking() {}
 
-    /**
-     * The search's first hits. Parts take turns in a tie, or one indexer would supply every hit of every search that has no
-     * scores. A hit's rank depends on nothing after it in its part, so pages fit together.
-     */
+    /** The search's first hits. One id in several indexes goes by their names. */
     static List<Ranked> best(Search search, List<IndexerMessages.Part> parts) {
         List<Ranked> all = new ArrayList<>();
         for (IndexerMessages.Part part : parts) {
@@ -27,8 +25,9 @@ final class Ranking {
                 all.add(new Ranked(part, place));
             }
         }
-        Comparator<Ranked> bySort = (one, other) -> compare(search, one.hit(), other.hit());
-        all.sort(bySort.thenComparingInt(Ranked::place));
+        Comparator<Ranked> order = (one, other) -> compare(search, one.hit(), other.hit());
+        all.sort(order.thenComparing(
+                ranked -> search.scopes().get(ranked.part().scope()).index()));
         return all.subList(0, Math.min(all.size(), search.top()));
     }
 
@@ -48,6 +47,8 @@ final class Ranking {
                     .get(level)
                     .compare(one.sort().get(level), other.sort().get(level));
         }
-        return order;
+        return order != 0
+                ? order
+                : TieOrder.compare(one.document().id(), other.document().id());
     }
 }

@@ -112,7 +112,7 @@ record SearchRequest(
         return parts.stream().mapToLong(IndexerMessages.Part::total).sum();
     }
 
-    /** The {@code hits} of the reply. Ties keep the order of the parts, so pages of an unchanged index fit together. */
+    /** The {@code hits} of the reply. */
     ObjectNode hits(List<IndexerMessages.Part> parts) {
         ObjectNode hits = Json.object();
         if (withTotal) {

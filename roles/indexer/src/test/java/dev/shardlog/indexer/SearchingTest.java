@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -72,9 +73,12 @@ class SearchingTest {
         for (int from = 0; from < 60; from += 6) {
             tied.addAll(rig.search("shop", "{\"size\":6,\"from\":" + from + "}").findValuesAsString("_id"));
         }
-        assertThat(tied).doesNotHaveDuplicates().hasSize(60);
-        assertThat(tied.subList(0, 8).stream().map(id -> Write.shardOf("shop", id, 8)))
-                .doesNotHaveDuplicates();
+        assertThat(tied)
+                .isEqualTo(IntStream.range(0, 400)
+                        .mapToObj(i -> "p" + i)
+                        .sorted(TieOrder::compare)
+                        .limit(60)
+                        .toList());
     }
 
     private static Case randomQuery(RandomGenerator random, int depth) {

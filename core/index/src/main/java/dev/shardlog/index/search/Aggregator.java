@@ -58,7 +58,8 @@ final class Aggregator {
         this.searcher = searcher;
         this.search = search;
         this.termKeys = termKeys;
-        this.maxDoc = searcher.getIndexReader().maxDoc();
+        // Lucene's sets of documents need room for one at least.
+        this.maxDoc = Math.max(1, searcher.getIndexReader().maxDoc());
     }
 
     List<Partial> run(Search.Scope scope, Translator translator, Query query) throws IOException {
@@ -183,24 +184,26 @@ final class Aggregator {
                             .mapToObj(Key::of)
                             .map(tally)
                             .toList();
+                    Edges edges = new Edges(ranges.column(), scope.index());
                     forEachValue(ranges.column(), ranges.missing(), docs, (values, doc) -> {
-                        double value = values.nextValue();
+                        long number = values.nextNumber();
                         budget.spend(ranges.spans().size() / 8);
                         for (int i = 0; i < ranges.spans().size(); i++) {
-                            if (ranges.spans().get(i).from() <= value
-                                    && value < ranges.spans().get(i).to()) {
+                            if (edges.isWithin(ranges.spans().get(i), number)) {
                                 bySpan.get(i).add(doc);
                             }
                         }
                     });
                 }
-                case Aggregation.Histogram histogram ->
+                case Aggregation.Histogram histogram -> {
+                    Edges edges = new Edges(histogram.column(), scope.index());
                     forEachValue(
                             histogram.column(),
                             histogram.missing(),
                             docs,
-                            (values, doc) -> tally.apply(Key.ofReal(histogram.stepOf(values.nextValue())))
+                            (values, doc) -> tally.apply(Key.ofReal(edges.stepOf(histogram, values.nextNumber())))
                                     .add(doc));
+                }
                 case Aggregation.Filter filter -> {
                     Bits passes = filter(filter.slot());
                     Tally only = tally.apply(Key.of(0));

@@ -82,7 +82,12 @@ final class Columns {
         return keys == null ? Key.of(numbers.nextValue()) : keyOf(terms.nextOrd());
     }
 
+    /** In the form of {@code Values#number}. */
+    long nextNumber() throws IOException {
+        return absent || keys != null ? nextKey().number() : numbers.nextValue();
+    }
+
     double nextValue() throws IOException {
-        return column.valueOf(absent || keys != null ? nextKey().number() : numbers.nextValue());
+        return column.valueOf(nextNumber());
     }
 }

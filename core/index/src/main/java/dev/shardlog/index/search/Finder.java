@@ -15,6 +15,7 @@ public final class Finder {
     private final SegmentWorkers workers;
     private final LiveCounts counts = new LiveCounts();
     private final TermKeys termKeys = new TermKeys();
+    private final TieHashes ties = new TieHashes();
 
     public Finder(SegmentWorkers workers) {
         this.workers = workers;
@@ -29,7 +30,7 @@ public final class Finder {
             throws IOException {
         Scoring scoring =
                 new Scoring(partitions, statistics == null ? survey(partitions, search) : statistics, workers);
-        HitFinder hits = new HitFinder(scoring, search);
+        HitFinder hits = new HitFinder(scoring, search, ties);
         Aggregator aggregator = new Aggregator(scoring, search, termKeys);
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {

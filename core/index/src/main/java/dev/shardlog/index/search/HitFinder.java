@@ -4,14 +4,18 @@ import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.Document;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Key;
+import dev.shardlog.query.model.Query.Best;
+import dev.shardlog.query.model.Query.Bool;
+import dev.shardlog.query.model.Query.Boost;
+import dev.shardlog.query.model.Query.Constant;
+import dev.shardlog.query.model.Query.Exact;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
@@ -24,7 +28,6 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopFieldCollector;
-import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.search.TotalHitCountCollectorManager;
 import org.apache.lucene.search.TotalHits;
 
@@ -39,9 +42,11 @@ final class HitFinder {
 
     private final IndexSearcher searcher;
     private final Search search;
+    private final TieHashes ties;
     private long bytes;
 
-    HitFinder(IndexSearcher searcher, Search search) {
+    HitFinder(IndexSearcher searcher, Search search, TieHashes ties) {
+        this.ties = ties;
         this.searcher = searcher;
         this.search = search;
     }
@@ -58,14 +63,17 @@ final class HitFinder {
             int total = counts ? searcher.search(query, new TotalHitCountCollectorManager(searcher.getSlices())) : 0;
             return new Found(total, counts, 0, List.of());
         }
-        TopDocs top;
-        if (search.sort().isEmpty()) {
-            top = searcher.search(query, new TopScoreDocCollectorManager(search.top(), search.countUpTo()));
-        } else {
-            top = searcher.search(query, Sorts.collector(scope.index(), search));
-            if (search.scored()) {
-                TopFieldCollector.populateScores(top.scoreDocs, searcher, query);
+        boolean scoresDiffer = scoresDiffer(scope.index(), scope.query());
+        TopDocs top = searcher.search(
+                query,
+                Sorts.collector(
+                        scope.index(), search, scoresDiffer, TieComparator.level(ties, searcher.getLeafContexts())));
+        if (search.isBestFirst() && scoresDiffer) {
+            for (ScoreDoc hit : top.scoreDocs) {
+                hit.score = (Float) ((FieldDoc) hit).fields[0];
             }
+        } else if (search.scored()) {
+            TopFieldCollector.populateScores(top.scoreDocs, searcher, query);
         }
         // The best score need not be among the first hits of another order.
         ScoreDoc[] best =
@@ -77,19 +85,41 @@ final class HitFinder {
                 fetch(top.scoreDocs));
     }
 
-    /** Reads the hits in the index's order, which is also Lucene's order for ties. The client sorts them. */
+    /** False if every match is sure to have the same score, so that only the order of ties counts. */
+    private boolean scoresDiffer(String index, dev.shardlog.query.model.Query query) {
+        return switch (query) {
+            case Bool bool ->
+                !bool.should().isEmpty() || bool.must().stream().anyMatch(must -> scoresDiffer(index, must));
+            case Boost boost -> scoresDiffer(index, boost.query());
+            // A keyword has neither lengths nor frequencies.
+            case Exact exact ->
+                searcher.getLeafContexts().stream()
+                        .map(leaf -> leaf.reader().getFieldInfos().fieldInfo(Schema.scoped(index, exact.path())))
+                        .anyMatch(field -> field != null && field.hasNorms());
+            case Best _ -> true;
+            case Constant _ -> false;
+            default -> query.needsStatistics(true);
+        };
+    }
+
+    /** Keeps the hits' order, but reads them in the index's. */
     private List<IndexerMessages.Hit> fetch(ScoreDoc[] top) throws IOException {
-        Arrays.sort(top, Comparator.comparingInt(hit -> hit.doc));
+        int[] places = IntStream.range(0, top.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(place -> top[place].doc))
+                .mapToInt(Integer::intValue)
+                .toArray();
         Documents documents = new Documents(searcher.getLeafContexts());
         SourceFilter filter = search.source();
-        List<IndexerMessages.Hit> hits = new ArrayList<>();
-        for (ScoreDoc hit : top) {
+        IndexerMessages.Hit[] hits = new IndexerMessages.Hit[top.length];
+        for (int place : places) {
+            ScoreDoc hit = top[place];
             if (search.scored() && !Float.isFinite(hit.score)) {
                 throw Failure.invalid("the boosts are so large that a score overflows");
             }
             Document whole = documents.read(hit.doc);
             byte[] source = filter == null ? new byte[0] : filter.apply(whole.source());
-            List<Key> keys = hit instanceof FieldDoc sorted ? Sorts.keysOf(search.sort(), sorted) : List.of();
+            List<Key> keys = Sorts.keysOf(search.sort(), (FieldDoc) hit);
             bytes += HIT_BYTES
                     + source.length
                     + keys.stream()
@@ -99,10 +129,10 @@ final class HitFinder {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE, "the hits hold over " + MAX_ANSWER_BYTES + " bytes; ask for fewer");
             }
-            hits.add(new IndexerMessages.Hit(
-                    hit.score, keys, new Document(whole.id(), whole.version(), whole.seqNo(), source)));
+            hits[place] = new IndexerMessages.Hit(
+                    hit.score, keys, new Document(whole.id(), whole.version(), whole.seqNo(), source));
         }
-        return hits;
+        return List.of(hits);
     }
 
     /** Reads documents in rising order. */

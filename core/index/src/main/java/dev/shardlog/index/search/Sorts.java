@@ -7,23 +7,26 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SortOrder;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterBinaryDocValues;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.FieldComparator;
 import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.LeafFieldComparator;
 import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
-import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.comparators.LongComparator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +37,19 @@ final class Sorts {
 
     private Sorts() {}
 
-    static TopFieldCollectorManager collector(String index, Search search) {
+    /** @param ties the last level */
+    static TopFieldCollectorManager collector(String index, Search search, boolean scoresDiffer, SortField ties) {
         List<SortOrder> levels = search.sort();
-        Sort sort = new Sort(levels.stream().map(level -> fieldOf(index, level)).toArray(SortField[]::new));
-        Object[] values = new Object[search.after().size()];
-        Arrays.setAll(values, level -> valueOf(levels.get(level), search.after().get(level)));
+        Stream<SortField> asked = levels.isEmpty() && scoresDiffer
+                ? Stream.of(SortField.FIELD_SCORE)
+                : levels.stream().map(level -> fieldOf(index, level));
+        Sort sort = new Sort(Stream.concat(asked, Stream.of(ties)).toArray(SortField[]::new));
+        Object[] values = new Object[sort.getSort().length];
+        for (int level = 0; level < search.after().size(); level++) {
+            values[level] = valueOf(levels.get(level), search.after().get(level));
+        }
         // Coming after every document, it also passes over those that tie with it.
-        FieldDoc after = values.length == 0 ? null : new FieldDoc(Integer.MAX_VALUE, Float.NaN, values);
+        FieldDoc after = search.after().isEmpty() ? null : new FieldDoc(Integer.MAX_VALUE, Float.NaN, values);
         return new TopFieldCollectorManager(sort, search.top(), after, search.countUpTo());
     }
 
@@ -56,12 +65,7 @@ final class Sorts {
                                 level.descending(),
                                 level.greatest() ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
                                 level.missing() > 0 ? SortField.STRING_LAST : SortField.STRING_FIRST)
-                        : new SortedNumericSortField(
-                                field,
-                                SortField.Type.LONG,
-                                level.descending(),
-                                level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN,
-                                level.missing());
+                        : new SortField(field, new ByNumber(level), level.descending());
         };
     }
 
@@ -87,6 +91,47 @@ final class Sorts {
                     case null, default -> Key.of(levels.get(i).missing());
                 })
                 .toList();
+    }
+
+    /**
+     * Lucene's own, except that it does not read the field's index again when one tie displaces another, which rules out no
+     * more documents.
+     */
+    private static final class ByNumber extends FieldComparatorSource {
+        private final SortOrder level;
+
+        ByNumber(SortOrder level) {
+            this.level = level;
+        }
+
+        @Override
+        public FieldComparator<?> newComparator(String name, int hits, Pruning asked, boolean reversed) {
+            return new LongComparator(hits, name, level.missing(), reversed, asked) {
+                @Override
+                public LeafFieldComparator getLeafComparator(LeafReaderContext segment) throws IOException {
+                    return new LongLeafComparator(segment) {
+                        private @Nullable Long lastBottom;
+
+                        @Override
+                        protected NumericDocValues getNumericDocValues(LeafReaderContext leaf, String column)
+                                throws IOException {
+                            return SortedNumericSelector.wrap(
+                                    DocValues.getSortedNumeric(leaf.reader(), column),
+                                    level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN,
+                                    SortField.Type.LONG);
+                        }
+
+                        @Override
+                        public void setBottom(int slot) throws IOException {
+                            if (!value(slot).equals(lastBottom)) {
+                                lastBottom = value(slot);
+                                super.setBottom(slot);
+                            }
+                        }
+                    };
+                }
+            };
+        }
     }
 
     /** Ids have no column, since few searches sort by them and all writes would pay. It reads them from the documents. */

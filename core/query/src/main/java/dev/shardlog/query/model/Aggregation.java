@@ -7,6 +7,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregation that has been checked against the mappings, and those within each of its buckets. */
@@ -83,12 +84,17 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
     @WireName("Ranges")
     public record Ranges(Column column, @Nullable Key missing, List<Span> spans, boolean keyed) implements Shape {}
 
-    /** It includes {@code from} but not {@code to}. An open end is infinite. */
-    public record Span(String label, double from, double to) {}
+    /**
+     * It includes {@code from} but not {@code to}. An open end is infinite.
+     *
+     * @param least the least whole number in it, exactly, which a double cannot always say; likewise {@code greatest}
+     */
+    public record Span(String label, double from, double to, long least, long greatest) {}
 
     /**
      * Buckets of equal width, each with its number of steps from the offset as its key.
      *
+     * @param scale the power of ten that makes the interval and the offset whole, or 0 if they have too many digits
      * @param least where empty buckets start at the latest; infinite if it is not given, as is {@code greatest}
      */
     @WireName("Histogram")
@@ -97,13 +103,24 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
             @Nullable Key missing,
             double interval,
             double offset,
+            double scale,
             int minDocuments,
             double least,
             double greatest,
             boolean keyed)
             implements Shape {
-        public double stepOf(double value) {
-            return Math.floor((value - offset) / interval);
+        /** Where a bucket starts, which is its key. It reckons in decimals, so three steps of 0.1 are 0.3. */
+        public double edgeOf(double step) {
+            double scaled = step * Math.rint(interval * scale) + Math.rint(offset * scale);
+            return scale > 0 && Math.abs(scaled) < 0x1p53 ? scaled / scale : step * interval + offset;
+        }
+
+        /** The bucket between whose edges a filter finds the value. Dividing can miss it by one. */
+        public double stepOf(double value, DoubleUnaryOperator rounding) {
+            double step = Math.floor((value - offset) / interval);
+            double start = rounding.applyAsDouble(edgeOf(step));
+            double end = rounding.applyAsDouble(edgeOf(step + 1));
+            return value < start ? step - 1 : value >= end && value > start ? step + 1 : step;
         }
     }
 

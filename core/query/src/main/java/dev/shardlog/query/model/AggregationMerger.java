@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -147,8 +148,8 @@ public final class AggregationMerger {
     private void histogram(
             ObjectNode json, Aggregation.Histogram histogram, List<Aggregation> children, NavigableMap<Key, Sum> sums) {
         if (histogram.minDocuments() == 0) {
-            double first = histogram.stepOf(histogram.least());
-            double last = histogram.stepOf(histogram.greatest());
+            double first = histogram.stepOf(histogram.least(), DoubleUnaryOperator.identity());
+            double last = histogram.stepOf(histogram.greatest(), DoubleUnaryOperator.identity());
             if (!sums.isEmpty()) {
                 first = Math.min(first, Values.real(sums.firstKey().number()));
                 last = Math.max(last, Values.real(sums.lastKey().number()));
@@ -163,7 +164,7 @@ public final class AggregationMerger {
         JsonNode list = histogram.keyed() ? json.putObject("buckets") : json.putArray("buckets");
         sums.forEach((step, sum) -> {
             if (sum.documents() >= histogram.minDocuments()) {
-                double key = Values.real(step.number()) * histogram.interval() + histogram.offset();
+                double key = histogram.edgeOf(Values.real(step.number()));
                 fill(add(list, Double.toString(key)).put("key", key), children, sum);
             }
         });

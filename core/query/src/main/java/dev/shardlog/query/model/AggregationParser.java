@@ -3,9 +3,12 @@ package dev.shardlog.query.model;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.documents.values.Values;
 import dev.shardlog.query.model.Aggregation.Figure;
 import dev.shardlog.query.model.Aggregation.Order;
 import dev.shardlog.runtime.Failure;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +24,9 @@ public final class AggregationParser {
     private static final int MAX_DEPTH = 8;
     private static final int MAX_SPANS = 1000;
     private static final int THOROUGH_CANDIDATES = 20_000;
+    private static final int MOST_DECIMALS = 12;
+    private static final BigInteger LEAST_LONG = BigInteger.valueOf(Long.MIN_VALUE);
+    private static final BigInteger GREATEST_LONG = BigInteger.valueOf(Long.MAX_VALUE);
 
     private final List<Mapping> mappings;
     private final List<JsonNode> filters = new ArrayList<>();
@@ -152,7 +158,19 @@ public final class AggregationParser {
         double from = Json.number(json, "from", Double.NEGATIVE_INFINITY);
         double to = Json.number(json, "to", Double.POSITIVE_INFINITY);
         String ends = (Double.isInfinite(from) ? "*" : from) + "-" + (Double.isInfinite(to) ? "*" : to);
-        return new Aggregation.Span(json.has("key") ? Json.scalar("key", json.get("key")) : ends, from, to);
+        String label = json.has("key") ? Json.scalar("key", json.get("key")) : ends;
+        BigInteger least = wholeEnd(json, "from", LEAST_LONG).max(LEAST_LONG);
+        BigInteger greatest = wholeEnd(json, "to", GREATEST_LONG).min(GREATEST_LONG);
+        return least.compareTo(greatest) > 0
+                ? new Aggregation.Span(label, from, to, 1, 0)
+                : new Aggregation.Span(label, from, to, least.longValue(), greatest.longValue());
+    }
+
+    private static BigInteger wholeEnd(JsonNode span, String end, BigInteger open) {
+        boolean lower = end.equals("from");
+        return span.hasNonNull(end)
+                ? Values.bound(end, FieldType.LONG, Json.scalar(end, span.get(end)), lower, lower)
+                : open;
     }
 
     private Aggregation.Shape histogram(JsonNode body) {
@@ -178,11 +196,15 @@ public final class AggregationParser {
         if (Double.isFinite(least) && Double.isFinite(greatest) && least > greatest) {
             throw Failure.invalid("[min] of [extended_bounds] is more than its [max]");
         }
+        double offset = Json.number(body, "offset", 0);
+        int decimals = Math.max(
+                BigDecimal.valueOf(interval).scale(), BigDecimal.valueOf(offset).scale());
         return new Aggregation.Histogram(
                 column,
                 missingOf(column, body),
                 interval,
-                Json.number(body, "offset", 0),
+                offset,
+                decimals > 0 && decimals <= MOST_DECIMALS ? Math.pow(10, decimals) : 0,
                 Json.count(body, "min_doc_count", 0),
                 least,
                 greatest,

@@ -8,8 +8,10 @@ import dev.shardlog.runtime.Failure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -19,16 +21,22 @@ import tools.jackson.databind.node.ObjectNode;
  * A field to sort or aggregate by, with one type for all the indexes of a search.
  *
  * @param type null if none of them has the field
+ * @param floatIn the indexes that round its values to a {@code float}
  */
-public record Column(String path, @Nullable FieldType type) {
+public record Column(String path, @Nullable FieldType type, List<String> floatIn) {
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
+
+    Column(String path, @Nullable FieldType type) {
+        this(path, type, List.of());
+    }
 
     static Column find(List<Mapping> mappings, String path) {
         if (Mapping.isReserved(path)) {
             throw Failure.invalid("sorting or aggregating by [" + path + "] is not supported");
         }
         FieldType common = null;
+        List<String> floatIn = new ArrayList<>();
         for (Mapping mapping : mappings) {
             Field field = mapping.searchable(path);
             if (field == null || field.type() == FieldType.OBJECT) {
@@ -39,8 +47,11 @@ public record Column(String path, @Nullable FieldType type) {
                         + (field.type() == FieldType.TEXT ? "is text; use a keyword field" : "has no doc values"));
             }
             common = common == null || common == field.type() ? field.type() : widen(path, common, field.type());
+            if (field.type() == FieldType.FLOAT) {
+                floatIn.add(mapping.index());
+            }
         }
-        return new Column(path, common);
+        return new Column(path, common, floatIn);
     }
 
     private static FieldType widen(String path, FieldType one, FieldType other) {
@@ -69,6 +80,11 @@ public record Column(String path, @Nullable FieldType type) {
     /** What one of its numbers is worth. */
     public double valueOf(long number) {
         return isReal() ? Values.real(number) : (double) number;
+    }
+
+    /** What one index makes of a number when it stores it, or when a filter compares it with those stored. */
+    public DoubleUnaryOperator roundingIn(String index) {
+        return floatIn.contains(index) ? value -> (float) value : value -> value;
     }
 
     Key parse(String text) {

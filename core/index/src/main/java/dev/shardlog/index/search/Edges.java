@@ -1,0 +1,40 @@
+package dev.shardlog.index.search;
+
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.query.model.Aggregation;
+import dev.shardlog.query.model.Column;
+import java.util.function.DoubleUnaryOperator;
+
+/** Puts one index's numbers on the side of a bucket's edge where a {@code range} query finds them. */
+final class Edges {
+    private final Column column;
+    private final DoubleUnaryOperator rounding;
+
+    Edges(Column column, String index) {
+        this.column = column;
+        this.rounding = column.roundingIn(index);
+    }
+
+    boolean isWithin(Aggregation.Span span, long number) {
+        if (!column.isReal()) {
+            return span.least() <= number && number <= span.greatest();
+        }
+        double value = realOf(number);
+        return rounding.applyAsDouble(span.from()) <= value && value < rounding.applyAsDouble(span.to());
+    }
+
+    double stepOf(Aggregation.Histogram histogram, long number) {
+        return histogram.stepOf(column.isReal() ? realOf(number) : roundedDown(number), rounding);
+    }
+
+    /** The value that stands in for a missing one has not been rounded yet. */
+    private double realOf(long number) {
+        return rounding.applyAsDouble(Values.real(number));
+    }
+
+    /** A long just below an edge must not be rounded up to it. */
+    private static double roundedDown(long number) {
+        double nearest = (double) number;
+        return (long) nearest > number ? Math.nextDown(nearest) : nearest;
+    }
+}
