@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.cli.load.ReadOptions.Quotes;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +45,9 @@ final class CsvCells {
     private CsvCells() {}
 
     /** Leaves out blank rows, and, if the file is {@code padded}, the spaces around cells. */
-    static void forEachRow(Reader text, char delimiter, boolean padded, Consumer<Row> action) {
-        ObjectReader reader = CSV.reader(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+    static void forEachRow(Reader text, char delimiter, Quotes quotes, boolean padded, Consumer<Row> action) {
+        CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(delimiter);
+        ObjectReader reader = CSV.reader(quotes == Quotes.TEXT ? schema.withoutQuoteChar() : schema);
         long line = 1;
         try (JsonParser parser = (padded ? reader.with(CsvReadFeature.TRIM_SPACES) : reader).createParser(text)) {
             while (parser.nextToken() == JsonToken.START_ARRAY) {
@@ -76,7 +78,7 @@ final class CsvCells {
             }
         } catch (StreamReadException | StreamConstraintsException malformed) {
             throw new Unreadable("the row on line " + line + " is malformed CSV, most likely through a stray or missing"
-                    + " quote: " + malformed.getOriginalMessage());
+                    + " quote (--quotes text takes quotes for text): " + malformed.getOriginalMessage());
         }
     }
 }

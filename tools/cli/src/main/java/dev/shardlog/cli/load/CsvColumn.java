@@ -4,21 +4,28 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/**
- * One column of CSV, and its type. A column has one type for the whole file, since an index fixes a field's type by
- * the first value that it sees: sizes of 10 and XL must both be text, and prices of 24 and 24.5 both decimals.
- */
+/** One column of CSV, and its type, which is one for the whole file: sizes of 10 and XL are both text. */
 final class CsvColumn {
     /** A leading zero or a long run of digits marks a code, which a number would mangle. */
     private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9][0-9]{0,17})");
 
-    /** Without a point, an exponent needs its sign, or 12E45 would be a number. */
-    private static final Pattern WITH_POINT =
-            Pattern.compile(WHOLE.pattern() + "(\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?|[eE][+-][0-9]{1,2})");
+    private static final String BEFORE_MARK = "-?(0|[1-9][0-9]{0,17})?";
 
-    private static final Pattern WITH_COMMA = Pattern.compile(WHOLE.pattern() + ",[0-9]{1,30}");
+    /** Without a point, an exponent needs its sign, or 12E45 would be a number. */
+    private static final Pattern WITH_POINT = Pattern.compile(
+            BEFORE_MARK + "\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?|" + WHOLE.pattern() + "[eE][+-][0-9]{1,2}");
+
+    private static final Pattern WITH_COMMA = Pattern.compile(BEFORE_MARK + ",[0-9]{1,30}");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
-    private static final Pattern AMOUNT = Pattern.compile("[-+(]?\\p{Sc}?\\h?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\))?");
+    private static final Pattern AMOUNT = Pattern.compile(
+            "[-+(\\u2212]?(\\p{Sc}|[A-Z]{3}\\h)?\\h?[.,]?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\)|-|(?<=\\h)\\p{L}{1,3})?");
+
+    /** A spreadsheet shows a whole number of 12 digits or more like this, and saves what it shows. */
+    private static final Pattern ROUNDED_CODE = Pattern.compile(" *[1-9]([.,][0-9]{1,5})?E\\+(1[1-9]|2[0-9]) *");
+
+    /** Nobody names a column so. */
+    private static final Pattern DATA =
+            Pattern.compile("(?i)true|false|https?://.*|\\S+@\\S+\\.\\S+|[0-9]+[-/.][0-9]+[-/.][0-9]+.*");
 
     enum Type {
         TEXT,
@@ -28,6 +35,8 @@ final class CsvColumn {
     }
 
     private final String name;
+    private final String field;
+    private final String nameShape;
     private final boolean commaMayBeDecimal;
     private long values;
     private long wholes;
@@ -36,10 +45,13 @@ final class CsvColumn {
     private long maybeThousands;
     private long booleans;
     private long amounts;
+    private long shapedLikeName;
     private @Nullable String firstOddity;
     private @Nullable String firstAmbiguity;
 
-    CsvColumn(String name, char delimiter) {
+    CsvColumn(String name, String field, char delimiter) {
+        this.field = field;
+        this.nameShape = name.matches(".*[0-9].*[0-9].*") ? shape(name) : "";
         this.name = name;
         this.commaMayBeDecimal = delimiter != ',';
     }
@@ -48,14 +60,29 @@ final class CsvColumn {
         return name;
     }
 
-    static boolean isNumber(String cell) {
-        return WHOLE.matcher(cell).matches() || WITH_POINT.matcher(cell).matches();
+    static boolean isRoundedCode(String cell) {
+        return cell.contains("E+") && ROUNDED_CODE.matcher(cell).matches();
+    }
+
+    /** Whether the header's cell is a value, or a code like most of those below it, as when a file has no header. */
+    boolean nameLooksLikeData() {
+        return AMOUNT.matcher(name).matches()
+                || WITH_POINT.matcher(name).matches()
+                || DATA.matcher(name).matches()
+                || 2 * shapedLikeName > values;
+    }
+
+    private static String shape(String code) {
+        return code.replaceAll("\\p{L}+", "A").replaceAll("[0-9]+", "9");
     }
 
     /** Takes a cell that is not blank into account. */
     void observe(String cell, long line) {
         String value = cell.strip();
         values++;
+        if (!nameShape.isEmpty() && shape(value).equals(nameShape)) {
+            shapedLikeName++;
+        }
         if (WHOLE.matcher(value).matches()) {
             wholes++;
             return;
@@ -111,13 +138,16 @@ final class CsvColumn {
     }
 
     void write(String cell, JsonGenerator out) {
-        out.writeName(name);
+        out.writeName(field);
         switch (type()) {
             case TEXT -> out.writeString(cell);
             case BOOLEAN -> out.writeBoolean(Boolean.parseBoolean(cell.strip()));
             case WHOLE_NUMBER -> out.writeNumber(cell.strip());
             case DECIMAL -> {
                 String number = cell.strip().replace(',', '.');
+                if (number.startsWith(".") || number.startsWith("-.")) {
+                    number = number.replace(".", "0.");
+                }
                 out.writeNumber(WHOLE.matcher(number).matches() ? number + ".0" : number);
             }
         }

@@ -1,6 +1,7 @@
 package dev.shardlog.cli.load;
 
 import dev.shardlog.cli.load.CsvCells.Row;
+import dev.shardlog.cli.load.ReadOptions.Quotes;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,28 +19,33 @@ import org.jspecify.annotations.Nullable;
  * @param titleRows how many rows above it are left out
  * @param guessed whether nobody said which row the header is
  */
-record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean guessed) {
+record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleRows, boolean guessed) {
     private static final String DELIMITERS = ",;\t|";
     private static final int SAMPLE_ROWS = 200;
 
     static CsvLayout of(String start, ReadOptions options) {
-        char delimiter = options.delimiter() == null ? likeliestDelimiter(start) : options.delimiter();
-        List<Row> rows = sample(start, delimiter);
+        Quotes quotes = options.quotes();
+        char delimiter = options.delimiter() == null ? likeliestDelimiter(start, quotes) : options.delimiter();
+        List<Row> rows = sample(start, delimiter, quotes);
         if (options.headerLine() > 0) {
             for (int i = 0; i < rows.size(); i++) {
                 if (rows.get(i).line() == options.headerLine()) {
-                    return new CsvLayout(delimiter, rows.get(i), i, false);
+                    return new CsvLayout(delimiter, quotes, rows.get(i), i, false);
                 }
             }
             throw new Unreadable("no row starts on line " + options.headerLine() + ", or it is too far down");
         }
         if (rows.isEmpty()) {
             if (!start.replace(delimiter, ' ').isBlank()) {
-                CsvCells.forEachRow(new StringReader(start), delimiter, false, row -> {});
+                CsvCells.forEachRow(new StringReader(start), delimiter, quotes, false, row -> {});
             }
-            return new CsvLayout(delimiter, null, 0, true);
+            return new CsvLayout(delimiter, quotes, null, 0, true);
         }
         int width = commonestWidth(rows);
+        if (width == 1 && options.delimiter() == null && !isOneColumn(rows)) {
+            throw new Unreadable(
+                    "it is neither JSON nor a table whose cells are separated by commas, semicolons, tabs or bars; --delimiter names another");
+        }
         int columns = rows.stream()
                 .filter(row -> row.cells().size() == width)
                 .mapToInt(Row::filled)
@@ -49,7 +55,7 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
         while (isTitle(rows.get(titleRows), columns)) {
             titleRows++;
         }
-        return new CsvLayout(delimiter, rows.get(titleRows), titleRows, true);
+        return new CsvLayout(delimiter, quotes, rows.get(titleRows), titleRows, true);
     }
 
     /** Whether a space follows each delimiter, as in a file that was typed. Otherwise spaces belong to the text. */
@@ -59,21 +65,29 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
                 && header.cells().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
     }
 
+    private static boolean isOneColumn(List<Row> rows) {
+        return rows.getFirst().cells().getFirst().matches("[\\p{L}_][\\p{L}\\p{N}_]*")
+                && rows.stream().noneMatch(row -> row.cells().getFirst().matches("(?s).*[\\t|].*"));
+    }
+
     /** A title, or a label and its value, fills far fewer cells than the table has columns. */
     private static boolean isTitle(Row row, int columns) {
         return row.filled() < columns && (row.filled() <= 2 || row.filled() <= columns / 2);
     }
 
-    /** The one that splits the most rows alike. */
-    private static char likeliestDelimiter(String start) {
+    /** The one that splits the most rows alike. Failing that, as when rows leave off their empty cells, the one that splits all. */
+    private static char likeliestDelimiter(String start, Quotes quotes) {
         char best = ',';
         long bestScore = 0;
         for (int i = 0; i < DELIMITERS.length(); i++) {
-            List<Row> rows = sample(start, DELIMITERS.charAt(i));
+            List<Row> rows = sample(start, DELIMITERS.charAt(i), quotes);
             int width = commonestWidth(rows);
             long alike =
                     rows.stream().filter(row -> row.cells().size() == width).count();
-            long score = width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : 0;
+            boolean splitsAll =
+                    !rows.isEmpty() && rows.stream().allMatch(row -> row.cells().size() > 1);
+            long score =
+                    width > 1 && 2 * alike >= rows.size() ? alike * CsvCells.MAX_COLUMNS + width : splitsAll ? 1 : 0;
             if (score > bestScore) {
                 best = DELIMITERS.charAt(i);
                 bestScore = score;
@@ -91,10 +105,10 @@ record CsvLayout(char delimiter, @Nullable Row header, int titleRows, boolean gu
                         .getKey();
     }
 
-    private static List<Row> sample(String start, char delimiter) {
+    private static List<Row> sample(String start, char delimiter, Quotes quotes) {
         List<Row> rows = new ArrayList<>();
         try {
-            CsvCells.forEachRow(new StringReader(start), delimiter, false, rows::add);
+            CsvCells.forEachRow(new StringReader(start), delimiter, quotes, false, rows::add);
         } catch (Unreadable cutOff) {
             // The sample may end inside a quote, or the delimiter be wrong. The rows so far are the evidence.
         }

@@ -4,6 +4,7 @@ import dev.shardlog.cli.load.CsvCells.Row;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +34,14 @@ final class CsvRows {
             return;
         }
         nameColumns(header);
-        forEachDataRow(header, this::observe);
+        StrayQuotes strayQuotes = new StrayQuotes(layout.delimiter(), columns.size());
+        forEachDataRow(header, row -> {
+            strayQuotes.observe(row);
+            observe(row);
+        });
+        if (layout.quotes() == ReadOptions.Quotes.CHECKED) {
+            strayQuotes.check();
+        }
         if (layout.guessed()) {
             checkIsNoData(header);
         }
@@ -50,16 +58,19 @@ final class CsvRows {
     }
 
     private void nameColumns(Row header) {
-        Set<String> names = new LinkedHashSet<>();
-        for (int i = 0; i < header.reach(); i++) {
-            String name = header.cells().get(i).strip();
-            if (name.isEmpty()) {
-                name = "column_" + (i + 1);
+        List<String> typed = CsvHeader.names(header);
+        Set<String> names = new LinkedHashSet<>(typed);
+        Set<String> fields = new HashSet<>();
+        for (String name : typed) {
+            String field = CsvHeader.field(name, names);
+            if (!fields.add(field)) {
+                throw new Unreadable("the header on line " + header.line() + " has '" + field + "' twice");
             }
-            if (!names.add(name)) {
-                throw new Unreadable("the header on line " + header.line() + " has '" + name + "' twice");
+            if (!field.equals(name)) {
+                documents.note("column '" + name + "' is loaded as '" + field
+                        + "', since a period separates the parts of a path");
             }
-            columns.add(new CsvColumn(name, layout.delimiter()));
+            columns.add(new CsvColumn(name, field, layout.delimiter()));
         }
         String idField = documents.chosenIdField();
         if (idField != null && !names.contains(idField)) {
@@ -69,7 +80,7 @@ final class CsvRows {
 
     private void checkIsNoData(Row header) {
         for (CsvColumn column : columns) {
-            if (column.type() != CsvColumn.Type.TEXT && CsvColumn.isNumber(column.name())) {
+            if (column.nameLooksLikeData()) {
                 throw new Unreadable("line " + header.line() + " has '" + column.name() + "', which looks like data and"
                         + " not the name of a column; add a header, or point to it with --header-line");
             }
@@ -79,7 +90,7 @@ final class CsvRows {
     /** Files that were joined end to end repeat their header. */
     private void forEachDataRow(Row header, Consumer<Row> action) throws IOException {
         try (Reader text = file.open()) {
-            CsvCells.forEachRow(text, layout.delimiter(), layout.padded(), row -> {
+            CsvCells.forEachRow(text, layout.delimiter(), layout.quotes(), layout.padded(), row -> {
                 if (row.line() > header.line() && !repeats(row, header)) {
                     action.accept(row);
                 }
@@ -111,7 +122,8 @@ final class CsvRows {
     private void observe(Row row) {
         int count = fits(row) && !isTotal(row) ? columns.size() : 0;
         for (int i = 0; i < count; i++) {
-            if (!row.cells().get(i).isBlank()) {
+            if (!row.cells().get(i).isBlank()
+                    && !CsvColumn.isRoundedCode(row.cells().get(i))) {
                 columns.get(i).observe(row.cells().get(i), row.line());
             }
         }
@@ -126,6 +138,15 @@ final class CsvRows {
         if (isTotal(row)) {
             documents.reject(row.line(), "it looks like a row of totals");
             return;
+        }
+        for (String cell : row.cells()) {
+            if (CsvColumn.isRoundedCode(cell)) {
+                documents.reject(
+                        row.line(),
+                        "'" + cell.strip()
+                                + "' looks like a code whose digits a spreadsheet has rounded away; export that column as text");
+                return;
+            }
         }
         try (JsonGenerator out = documents.begin()) {
             out.writeStartObject();

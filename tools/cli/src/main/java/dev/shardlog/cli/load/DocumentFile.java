@@ -3,29 +3,36 @@ package dev.shardlog.cli.load;
 import dev.shardlog.runtime.Failure;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** A file of JSON Lines, a JSON array or CSV, gzipped or not. */
 public final class DocumentFile {
     private static final int BUFFER = 1 << 16;
-    private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+    /** XML, HTML, PDF, SQL and JSON, all of which have commas. */
+    private static final Pattern NO_TABLE =
+            Pattern.compile("<[?!a-zA-Z]|%PDF|(?i:insert into|create table) |-- |/\\*|(\\[\\s*)?\\{\\s*\"");
 
     private final Path path;
     private final ReadOptions options;
     private final String name;
     private long bytesRead;
+    private boolean gzipped;
 
     public DocumentFile(Path path, ReadOptions options) {
         if (!Files.isRegularFile(path)) {
@@ -48,10 +55,10 @@ public final class DocumentFile {
         } catch (CharacterCodingException wrongEncoding) {
             throw Failure.invalid(path + " is not text in " + options.encoding() + "; save it as UTF-8, or name its"
                     + " encoding, as in --encoding windows-1252 or --encoding UTF-16");
-        } catch (ZipException | EOFException damaged) {
-            throw Failure.invalid(path + " is a damaged or cut-off gzip file: " + damaged.getMessage());
         } catch (IOException unreadable) {
-            throw Failure.invalid("cannot read " + path + ": " + unreadable);
+            throw Failure.invalid(
+                    (gzipped ? path + " is a damaged or cut-off gzip file: " : "cannot read " + path + ": ")
+                            + unreadable);
         } catch (Unreadable problem) {
             throw Failure.invalid(path + ": " + problem.getMessage());
         }
@@ -72,15 +79,25 @@ public final class DocumentFile {
         boolean json = lowerName.matches(".*\\.(json|jsonl|ndjson)")
                 || (!lowerName.matches(".*\\.[ct]sv") && (start.startsWith("{") || start.startsWith("[")));
         if (!json) {
+            if (NO_TABLE.matcher(start).lookingAt()) {
+                throw new Unreadable("it starts with '"
+                        + start.lines().findFirst().orElseThrow().replaceFirst("(.{20}).+", "$1...")
+                        + "', so it is not CSV; load reads CSV, and JSON whose name does not end in .csv");
+            }
             new CsvRows(this, CsvLayout.of(start(), options), documents).read();
             return;
         }
+        JsonShapes shapes;
+        try (Reader text = open()) {
+            shapes = new JsonShapes(JsonShapes.shapeOf(text, documents), documents);
+        }
         try (Reader text = open()) {
             if (JsonRows.spansLines(start)) {
-                JsonRows.readValues(text, documents);
+                JsonRows.readValues(text, shapes);
             } else {
-                JsonRows.readLines(text, documents);
+                JsonRows.readLines(text, shapes);
             }
+            shapes.end();
         }
     }
 
@@ -92,24 +109,26 @@ public final class DocumentFile {
         }
     }
 
-    /** The file's text from its start, without a byte-order mark. */
+    /** The file's text from its start, in the encoding that its byte-order mark or else the options name. */
     Reader open() throws IOException {
         bytesRead = 0;
         InputStream bytes = new BufferedInputStream(counted(Files.newInputStream(path)), BUFFER);
         try {
             bytes.mark(2);
-            boolean gzipped = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+            gzipped = (bytes.read() | bytes.read() << 8) == GZIPInputStream.GZIP_MAGIC;
             bytes.reset();
-            Reader text = new BufferedReader(
-                    new InputStreamReader(
-                            gzipped ? new GZIPInputStream(bytes, BUFFER) : bytes,
-                            options.encoding().newDecoder()),
-                    BUFFER);
-            text.mark(1);
-            if (text.read() != BYTE_ORDER_MARK) {
-                text.reset();
-            }
-            return text;
+            BOMInputStream text = BOMInputStream.builder()
+                    .setInputStream(
+                            gzipped
+                                    ? GzipCompressorInputStream.builder()
+                                            .setInputStream(bytes)
+                                            .setDecompressConcatenated(true)
+                                            .get()
+                                    : bytes)
+                    .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                    .get();
+            Charset encoding = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : options.encoding();
+            return new BufferedReader(new InputStreamReader(text, encoding.newDecoder()), BUFFER);
         } catch (IOException failed) {
             bytes.close();
             throw failed;

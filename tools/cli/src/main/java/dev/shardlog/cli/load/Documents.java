@@ -62,6 +62,10 @@ final class Documents {
         }
     }
 
+    boolean isSpoiled() {
+        return problem != null;
+    }
+
     boolean hasId() {
         return id != null;
     }

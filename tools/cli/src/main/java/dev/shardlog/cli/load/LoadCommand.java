@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 /** Every document is an upsert with an id that the file determines, so a load may be interrupted and repeated. */
 @Command(
         name = "load",
-        description = "Load JSON Lines, a JSON array or CSV, gzipped or not. Safe to interrupt and to repeat.")
+        description =
+                "Load JSON, CSV, or a file for _bulk or from elasticdump, gzipped or not. Safe to interrupt and to repeat.")
 public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
@@ -64,6 +65,12 @@ public final class LoadCommand extends CliCommand {
             description = "The line of CSV that names the columns (default: the first below any titles).")
     private int headerLine;
 
+    @Option(
+            names = "--quotes",
+            paramLabel = "HOW",
+            description = "Quotes in CSV are checked (the default), trusted, or text.")
+    private ReadOptions.Quotes quotes = ReadOptions.Quotes.CHECKED;
+
     @Option(names = "--dry-run", description = "Print the documents as JSON Lines, and load nothing.")
     private boolean dryRun;
 
@@ -73,7 +80,8 @@ public final class LoadCommand extends CliCommand {
         if (headerLine < 0) {
             throw Failure.invalid("--header-line counts from 1, so it cannot be " + headerLine);
         }
-        DocumentFile documents = new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine));
+        DocumentFile documents =
+                new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine, quotes));
         Loader.Progress done = dryRun
                 ? new Loader(writes -> print(writes, out), index, documents, new Report(null)).run()
                 : load(documents, out);

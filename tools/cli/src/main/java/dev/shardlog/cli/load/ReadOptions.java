@@ -3,6 +3,7 @@ package dev.shardlog.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,23 @@ public record ReadOptions(
         @Nullable String idField,
         Charset encoding,
         @Nullable Character delimiter,
-        int headerLine) {
-    public static final ReadOptions DEFAULT = new ReadOptions(null, UTF_8, null, 0);
+        int headerLine,
+        Quotes quotes) {
+    /** What a double quote at the start of a cell of CSV means. */
+    public enum Quotes {
+        /** It encloses the cell, and a file in which one seems to swallow whole rows is refused. */
+        CHECKED,
+        /** It encloses the cell, whatever that holds. */
+        TRUSTED,
+        /** It is text like any other. */
+        TEXT;
+
+        /** The command line spells it so. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static final ReadOptions DEFAULT = new ReadOptions(null, UTF_8, null, 0, Quotes.CHECKED);
 }

@@ -2,10 +2,12 @@ package dev.shardlog.cli.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cli.load.ReadOptions.Quotes;
 import dev.shardlog.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -183,7 +185,7 @@ class DocumentFileTest {
 
     @Test
     void aChosenIdFieldMustBeInEveryRow() throws IOException {
-        options = new ReadOptions("sku", UTF_8, null, 0);
+        options = new ReadOptions("sku", UTF_8, null, 0, Quotes.CHECKED);
         assertThat(read("f.json", "{'_id':'x','sku':'s'}\n{'id':1}"))
                 .containsExactly("s {'sku':'s'}", "line 2: it has no 'sku' to use as its id");
         assertThatThrownBy(() -> read("f.csv", CSV)).hasMessageContaining("no column is named 'sku'");
@@ -207,8 +209,115 @@ class DocumentFileTest {
     }
 
     @Test
+    void filesForBulkAndFromElasticdumpGiveTheirDocuments() throws IOException {
+        List<String> lines = LINES.lines().toList();
+        String bulk = "{'index':{'_index':'p','_id':'a'}}\n%s\n{'create':{}}\n%s\n".formatted(lines.toArray());
+        String dump =
+                "{'_index':'p','_source':%s,'_id':'a'}\n{'_index':'p','_id':'b','_score':1,'sort':[1],'_source':%s}\n"
+                        .formatted(lines.toArray());
+        assertThat(read("f.ndjson", bulk)).isEqualTo(CLEAN);
+        assertThat(read("f.json", dump)).isEqualTo(CLEAN);
+        assertStartWith(
+                read("f.ndjson", """
+                        {'index':{'_index':'p','_id':7}}
+                        {'id':1}
+                        {'delete':{'_id':'7'}}
+                        {'update':{'_id':'7'}}
+                        {'doc':{}}
+                        {'index':{'_index':'q'}}
+                        {}
+                        {'index':
+                        {'id':2}
+                        {'index':{'pipeline':'x'}}
+                        {}
+                        {'index':{}}
+                        """),
+                "7 {'id':1}",
+                "line 3: load only upserts",
+                "line 5: load only upserts",
+                "line 7: it is for the index 'q'",
+                "line 8: malformed",
+                "line 9: the file is in the format of _bulk",
+                "line 11: load does not take its action's 'pipeline'",
+                "line 12: the file ends");
+        assertStartWith(
+                read("f.json", "{'id':1}\n{'index':{'_id':'2'}}\n{'_id':'3','_source':{}}"),
+                "1 ",
+                "line 2: it is an action",
+                "line 3: it is a search hit");
+    }
+
+    @Test
+    void otherShapesOfFileAreRefused() {
+        for (String wrapped : List.of(
+                "{'total':1,'products':[{'id':1}]}",
+                "{'took':1,'hits':{'hits':[{'_id':'1'}]}}",
+                "{'a':{'n':1},'b':{'n':2}}")) {
+            assertThatThrownBy(() -> read("f.json", wrapped)).hasMessageContaining("wrap the documents");
+        }
+        for (String other : List.of("<?xml version='1.0'?>\n<a>x, y</a>", "INSERT INTO p VALUES (1,2);\n", LINES)) {
+            assertThatThrownBy(() -> read("f.csv", other)).hasMessageContaining("it is not CSV");
+        }
+        for (String other : List.of("- id: 1\n  title: Desk\n", "id   title\n1    Desk\n")) {
+            assertThatThrownBy(() -> read("f.txt", other)).hasMessageContaining("--delimiter");
+        }
+        for (String headless : List.of(
+                "A-100;Desk\nA-101;Lamp\n",
+                "x;Desk;24,50\ny;Lamp;3,10\n",
+                "Desk,01234\nLamp,n/a\n",
+                "Desk,$5\nLamp,$6\n")) {
+            assertThatThrownBy(() -> read("f.csv", headless)).as(headless).hasMessageContaining("--header-line");
+        }
+    }
+
+    @Test
+    void aStrayQuoteMergesNoRows() throws IOException {
+        String feed = "id\ttitle\tprice\n1\t'Classic desk\t99\n2\tLamp\t5\n3\tMonitor 24'\t120\n";
+        for (String saved : List.of(feed, feed.replace('\t', ','), feed.replace("\t5", ""))) {
+            assertThatThrownBy(() -> read("f.csv", saved)).hasMessageContaining("line 2 seems to swallow");
+        }
+        options = new ReadOptions(null, UTF_8, null, 0, Quotes.TEXT);
+        assertThat(read("f.tsv", feed)).hasSize(3).contains("2 {'id':2,'title':'Lamp','price':5}");
+        options = new ReadOptions(null, UTF_8, null, 0, Quotes.TRUSTED);
+        assertThat(read("f.tsv", feed)).hasSize(1);
+    }
+
+    @Test
+    void rowsThatLeaveOffTheirLastCellsAreNotOneColumn() throws IOException {
+        assertStartWith(
+                read("f.tsv", "id\ta\tb\tc\td\nA\tx\nB\tx\ty\nC\tx\ty\tz\nD\tx\ty\tz\tw\n"),
+                "line 2: the header has 5",
+                "line 3: ",
+                "line 4: ",
+                "D {'id':'D','a':'x','b':'y','c':'z','d':'w'}");
+    }
+
+    @Test
+    void aCodeThatASpreadsheetRoundedCostsOnlyItsRow() throws IOException {
+        assertStartWith(
+                read("f.csv", "id,ean\n1,4.00638E+12\n2,4006381333931\n"),
+                "line 2: '4.00638E+12' looks like a code",
+                "2 {'id':2,'ean':4006381333931}");
+    }
+
+    @Test
+    void periodsInNamesAndBareDecimalMarksAndUtf16Load() throws IOException {
+        String export = "\uFEFFid;Art.-Nr.;size.cm;price;price.net\na;X;,5;-.5;1\n";
+        assertThat(read("f.csv", export.getBytes(UTF_16LE)))
+                .containsExactly("a {'id':'a','Art-Nr':'X','size.cm':0.5,'price':-0.5,'price_net':1}");
+    }
+
+    @Test
+    void aGzipFileThatIsCutBetweenItsMembersIsNotWhole() throws IOException {
+        byte[] member = gzip(LINES);
+        byte[] cut = Arrays.copyOf(member, member.length + 5);
+        System.arraycopy(member, 0, cut, member.length, 5);
+        assertThatThrownBy(() -> read("f.json.gz", cut)).hasMessageContaining("cut-off gzip");
+    }
+
+    @Test
     void optionsOverrideWhatIsToldFromTheFile() throws IOException {
-        options = new ReadOptions(null, UTF_16, ':', 2);
+        options = new ReadOptions(null, UTF_16, ':', 2, Quotes.CHECKED);
         assertThat(read("f.csv", "a:b\nid:2024\nx:5\n".getBytes(UTF_16))).containsExactly("x {'id':'x','2024':5}");
     }
 }

@@ -1,0 +1,257 @@
+package dev.shardlog.cli.load;
+
+import java.io.Reader;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.JsonNode;
+
+/** Makes documents of a file's JSON values, whose shape the first one tells. */
+final class JsonShapes {
+    private static final Set<String> ACTIONS = Set.of("index", "create", "update", "delete");
+    private static final Set<String> ACTION_FIELDS = Set.of("_id", "_index", "_type", "routing", "_routing");
+    private static final String SOURCE = "_source";
+
+    enum Shape {
+        /** Each value is a document. */
+        PLAIN,
+        /** The body of {@code _bulk}: an action, and then its document. */
+        BULK,
+        /** Search hits, as elasticdump saves them: the document is in {@code _source}. */
+        HITS
+    }
+
+    /** An action whose document comes next. */
+    private record Action(
+            long line, @Nullable String id, @Nullable String problem) {}
+
+    private final Shape shape;
+    private final Documents documents;
+    private @Nullable String firstIndex;
+    private @Nullable Action action;
+    private @Nullable JsonNode actionJustRead;
+
+    JsonShapes(Shape shape, Documents documents) {
+        this.shape = shape;
+        this.documents = documents;
+    }
+
+    /** Reads the first value, and refuses a file that is one object around all its documents. */
+    static Shape shapeOf(Reader text, Documents documents) {
+        try (JsonParser parser = JsonRows.JSON.createParser(text)) {
+            boolean inArray = parser.nextToken() == JsonToken.START_ARRAY;
+            if ((inArray ? parser.nextToken() : parser.currentToken()) != JsonToken.START_OBJECT) {
+                return Shape.PLAIN;
+            }
+            int members = 0;
+            int objects = 0;
+            boolean isAction = false;
+            boolean hasId = false;
+            boolean hasList = false;
+            for (; parser.nextToken() == JsonToken.PROPERTY_NAME; members++) {
+                String name = parser.currentName();
+                boolean isObject = parser.nextToken() == JsonToken.START_OBJECT;
+                if (isObject && name.equals(SOURCE)) {
+                    return Shape.HITS;
+                }
+                objects += isObject ? 1 : 0;
+                isAction = isObject && ACTIONS.contains(name);
+                hasId |= documents.holdsId(name);
+                hasList |= skipFindingListOfObjects(parser);
+            }
+            if (members == 1 && isAction) {
+                return Shape.BULK;
+            }
+            if (!inArray && !hasId && (hasList || objects == members) && parser.nextToken() == null) {
+                throw new Unreadable(
+                        "it is one object, which seems to wrap the documents; load them as a JSON array or one to a line. If it is a document itself, give it an id");
+            }
+        } catch (StreamReadException | StreamConstraintsException malformed) {
+            // The reading proper names the line.
+        }
+        return Shape.PLAIN;
+    }
+
+    private static boolean skipFindingListOfObjects(JsonParser parser) {
+        boolean found = false;
+        for (int depth = parser.currentToken().isStructStart() ? 1 : 0; depth > 0; ) {
+            JsonToken previous = parser.currentToken();
+            JsonToken token = parser.nextToken();
+            found |= previous == JsonToken.START_ARRAY && token == JsonToken.START_OBJECT;
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        }
+        return found;
+    }
+
+    /** Reads the value that starts at the parser's token, and leaves the parser on its last token. */
+    void read(JsonParser parser) {
+        try (JsonGenerator out = documents.begin()) {
+            if (parser.currentToken() != JsonToken.START_OBJECT) {
+                documents.spoil("it is not a JSON object");
+                parser.skipChildren();
+            } else if (shape == Shape.BULK && action == null) {
+                actionJustRead = parser.readValueAsTree();
+            } else if (shape == Shape.HITS) {
+                copyHit(parser, out);
+            } else {
+                if (action != null && action.problem() != null) {
+                    documents.spoil(action.problem());
+                } else if (action != null && action.id() != null) {
+                    offerId(action.id());
+                }
+                copyDocument(parser, out);
+            }
+        }
+    }
+
+    void spoil(String reason) {
+        documents.spoil(reason);
+    }
+
+    /** Ends the value that was just read. */
+    void finish(long line) {
+        JsonNode read = actionJustRead;
+        actionJustRead = null;
+        action = null;
+        if (read == null || documents.isSpoiled()) {
+            documents.finish(line);
+        } else {
+            takeAction(line, read);
+        }
+    }
+
+    void reject(long line, String reason) {
+        actionJustRead = null;
+        action = null;
+        documents.reject(line, reason);
+    }
+
+    void end() {
+        if (action != null) {
+            reject(action.line(), "the file ends before this action's document");
+        }
+    }
+
+    private void takeAction(long line, JsonNode read) {
+        String verb = read.size() == 1 ? read.propertyNames().iterator().next() : "";
+        JsonNode target = read.path(verb);
+        if (!ACTIONS.contains(verb) || !target.isObject()) {
+            documents.reject(line, "the file is in the format of _bulk, and this is no action");
+            return;
+        }
+        String problem = target.has("_index") ? otherIndex(target.get("_index").asString("")) : null;
+        for (String name : target.propertyNames()) {
+            if (!ACTION_FIELDS.contains(name) || !target.get(name).isValueNode()) {
+                problem = "load does not take its action's '" + name + "'";
+            }
+        }
+        String notAnUpsert = "load only upserts, so send a file with '" + verb + "' actions to /_bulk";
+        if (verb.equals("delete")) {
+            documents.reject(line, notAnUpsert);
+        } else {
+            String id = target.hasNonNull("_id") ? target.get("_id").asString("") : null;
+            action = new Action(line, id, verb.equals("update") ? notAnUpsert : problem);
+        }
+    }
+
+    /** Documents of two indexes could have the same ids, and would replace each other. */
+    private @Nullable String otherIndex(String index) {
+        firstIndex = firstIndex == null ? index : firstIndex;
+        return index.equals(firstIndex)
+                ? null
+                : "it is for the index '" + index + "', and the rows above for '" + firstIndex + "'; split the file";
+    }
+
+    private void offerId(String id) {
+        if (documents.holdsId(Documents.RESERVED_ID)) {
+            documents.offerId(Documents.RESERVED_ID, id);
+        }
+    }
+
+    private void copyHit(JsonParser parser, JsonGenerator out) {
+        int sources = 0;
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String name = parser.currentName();
+            JsonToken value = parser.nextToken();
+            if (name.equals(SOURCE) && value == JsonToken.START_OBJECT && sources++ == 0) {
+                copyDocument(parser, out);
+            } else if (!value.isScalarValue() || value == JsonToken.VALUE_NULL) {
+                parser.skipChildren();
+            } else if (name.equals(Documents.RESERVED_ID)) {
+                offerId(parser.getString());
+            } else if (name.equals("_index")) {
+                Optional.ofNullable(otherIndex(parser.getString())).ifPresent(documents::spoil);
+            }
+        }
+        if (sources != 1) {
+            documents.spoil("the file holds search hits, and this one does not have one '_source'");
+        }
+    }
+
+    private void copyDocument(JsonParser parser, JsonGenerator out) {
+        out.writeStartObject();
+        Set<String> names = new HashSet<>();
+        String wrapped = null;
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String name = parser.currentName();
+            JsonToken value = parser.nextToken();
+            if (documents.overflows()) {
+                parser.skipChildren();
+                continue;
+            }
+            if (!names.add(name)) {
+                documents.spoil("the field '" + name + "' appears twice");
+            }
+            if (name.equals(SOURCE)) {
+                documents.spoil("it is a search hit, unlike the first row");
+            }
+            if (documents.holdsId(name) && value != JsonToken.VALUE_NULL) {
+                if (value == JsonToken.VALUE_STRING || value.isNumeric()) {
+                    documents.offerId(name, parser.getString());
+                } else {
+                    documents.spoil("its id, '" + name + "', is neither text nor a number");
+                }
+            }
+            boolean mayBeAction = shape == Shape.PLAIN && value == JsonToken.START_OBJECT && ACTIONS.contains(name);
+            if (name.equals(Documents.RESERVED_ID)) {
+                parser.skipChildren();
+            } else if (copyField(name, parser, out)) {
+                wrapped = "it only wraps a list, '" + name + "'; load the list itself, as a JSON array";
+            } else if (mayBeAction) {
+                wrapped = "it is an action of _bulk, unlike the first row";
+            }
+        }
+        if (wrapped != null && names.size() == 1 && !documents.hasId()) {
+            documents.spoil(wrapped);
+        }
+        out.writeEndObject();
+    }
+
+    /** Copies numbers as text, which keeps them exact. Returns whether the value is a list that holds objects. */
+    private boolean copyField(String name, JsonParser parser, JsonGenerator out) {
+        out.writeName(name);
+        boolean list = parser.currentToken() == JsonToken.START_ARRAY;
+        boolean objects = false;
+        int depth = 0;
+        for (JsonToken token = parser.currentToken(); ; token = parser.nextToken()) {
+            objects |= token == JsonToken.START_OBJECT;
+            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (!documents.overflows()) {
+                if (token.isNumeric()) {
+                    out.writeNumber(parser.getString());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+            }
+            if (depth == 0) {
+                return list && objects;
+            }
+        }
+    }
+}
