@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Drops;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;

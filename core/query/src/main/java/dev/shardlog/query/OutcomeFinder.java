@@ -1,6 +1,7 @@
 package dev.shardlog.query;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

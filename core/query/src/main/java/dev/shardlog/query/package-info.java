@@ -8,7 +8,7 @@
  * search must reflect.
  *
  * <p>{@link dev.shardlog.query.DocumentClient} gets documents, through {@code Gets}, and finds each write's
- * {@link dev.shardlog.query.Outcome}. {@link dev.shardlog.query.IndexClient} creates and deletes indexes and aliases,
+ * {@link dev.shardlog.documents.writes.Outcome}. {@link dev.shardlog.query.IndexClient} creates and deletes indexes and aliases,
  * which the package {@code mapping} keeps.
  */
 package dev.shardlog.query;

@@ -4,16 +4,18 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Documents;
+import dev.shardlog.documents.writes.Effects;
+import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Lookup;
-import dev.shardlog.index.store.Notes;
 import dev.shardlog.index.store.RefreshBatch;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.query.Document;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * Applies one partition's writes, on one lane. A document's present state is in {@code changed}, or else in the batch
  * that is being indexed, or else in Lucene, so any number of writes between two refreshes cost one Lucene update.
  */
-final class Applier implements Notes.Documents {
+final class Applier implements Documents {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
@@ -153,8 +155,8 @@ final class Applier implements Notes.Documents {
     }
 
     @Override
-    public void purge(RefreshBatch.Purge purge) {
-        purges.add(purge);
+    public void purge(int shard, String scope, long beforeMicros) {
+        purges.add(new RefreshBatch.Purge(shard, scope, beforeMicros));
     }
 
     /** Reads a document of the index that has this name at the shard's present position. */

@@ -1,6 +1,6 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.query.Outcome;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -2,9 +2,9 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

@@ -3,12 +3,12 @@ package dev.shardlog.indexer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Conditions;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
 import java.util.List;

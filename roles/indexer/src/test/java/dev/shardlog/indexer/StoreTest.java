@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.RefreshBatch;
-import dev.shardlog.query.Document;
 import dev.shardlog.query.Partition;
 import java.io.IOException;
 import java.util.List;

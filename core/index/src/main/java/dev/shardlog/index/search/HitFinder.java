@@ -1,7 +1,7 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
-import dev.shardlog.query.Document;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Query.Best;

@@ -1,6 +1,6 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.query.Document;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,7 +1,9 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.query.Document;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Documents;
+import dev.shardlog.documents.writes.Notes;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.document.LongPoint;
@@ -20,15 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param positions how far each of the partition's shards had been applied
  */
 public record RefreshBatch(Map<String, Change> changes, List<Purge> purges, long[] positions) {
-    /** Removes a shard's documents of one index: {@link #EVERYTHING}, or the {@link Notes} that expire before a time. */
+    /** What {@link Documents#purge} removes. */
     public record Purge(int shard, String scope, long beforeMicros) {
-        static final long EVERYTHING = Long.MAX_VALUE;
-
         Query query() {
             BooleanQuery.Builder all = new BooleanQuery.Builder()
                     .add(new TermQuery(new Term(Schema.INDEX, scope)), BooleanClause.Occur.FILTER)
                     .add(new TermQuery(new Term(Schema.SHARD, Integer.toString(shard))), BooleanClause.Occur.FILTER);
-            if (beforeMicros != EVERYTHING) {
+            if (beforeMicros != Documents.EVERYTHING) {
                 all.add(
                         LongPoint.newRangeQuery(Schema.scoped(scope, Notes.UNTIL), 0, beforeMicros - 1),
                         BooleanClause.Occur.FILTER);

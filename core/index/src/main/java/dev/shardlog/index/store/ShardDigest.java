@@ -2,7 +2,7 @@ package dev.shardlog.index.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shardlog.query.Document;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Bytes;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.segment.QuickCodec;
-import dev.shardlog.query.Document;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

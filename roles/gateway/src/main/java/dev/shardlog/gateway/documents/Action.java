@@ -2,11 +2,11 @@ package dev.shardlog.gateway.documents;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
-import dev.shardlog.query.Conditions;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.util.Map;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
-import dev.shardlog.query.Conditions;
-import dev.shardlog.query.Document;
 import dev.shardlog.query.DocumentClient;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.query.model.SourceFilter;
 import java.io.ByteArrayOutputStream;
 import java.util.List;

@@ -4,13 +4,13 @@ import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.documents.writes.Document;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
-import dev.shardlog.query.Document;
 import dev.shardlog.query.DocumentClient;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;

@@ -3,10 +3,10 @@ package dev.shardlog.gateway.documents;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.client.api.ApiError;
+import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Conditions;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.runtime.Failure;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.shardlog.gateway.documents;
 
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.gateway.log.AppendRequest;
-import dev.shardlog.query.Conditions;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import org.jspecify.annotations.Nullable;

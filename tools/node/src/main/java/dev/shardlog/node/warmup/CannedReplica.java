@@ -3,9 +3,9 @@ package dev.shardlog.node.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.query.Document;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;

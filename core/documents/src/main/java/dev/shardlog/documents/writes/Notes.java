@@ -1,4 +1,4 @@
-package dev.shardlog.index.store;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,8 +9,6 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.WriteRules;
-import dev.shardlog.query.Document;
-import dev.shardlog.query.Outcome;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Collections;
@@ -18,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard remembers besides its documents. Each note is a document of a hidden index, so it is committed,
@@ -32,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Notes {
     public static final String INDEX = "_notes";
-    static final String UNTIL = "until";
+    public static final String UNTIL = "until";
 
     private static final String OUTCOME = "outcome";
     private static final Field SOURCE_ONLY =
@@ -45,16 +42,6 @@ public final class Notes {
     private static final long OUTCOME_MICROS = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
     private static final long SWEEP_MICROS = TimeUnit.MINUTES.toMicros(1);
     private static final long UNKNOWN = -1;
-
-    /** The documents of a partition as they are now. */
-    public interface Documents {
-        @Nullable
-        Document find(String scope, String id) throws IOException;
-
-        void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed);
-
-        void purge(RefreshBatch.Purge purge);
-    }
 
     private final Documents documents;
     private final int shard;
@@ -77,7 +64,7 @@ public final class Notes {
         }
         if (nowMicros - sweptMicros >= SWEEP_MICROS) {
             sweptMicros = nowMicros;
-            documents.purge(new RefreshBatch.Purge(shard, INDEX, nowMicros));
+            documents.purge(shard, INDEX, nowMicros);
         }
     }
 
@@ -105,7 +92,7 @@ public final class Notes {
     public void drop(String name, int generation) throws IOException {
         String scope = scopeOf(name);
         if (generation == generationOf(name)) {
-            documents.purge(new RefreshBatch.Purge(shard, scope, RefreshBatch.Purge.EVERYTHING));
+            documents.purge(shard, scope, Documents.EVERYTHING);
             String id = "generation/" + shard + "/" + name;
             documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)), true);
             scopes.remove(name);

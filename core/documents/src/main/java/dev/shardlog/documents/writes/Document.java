@@ -1,4 +1,4 @@
-package dev.shardlog.query;
+package dev.shardlog.documents.writes;
 
 /**
  * A document as every replica holds it after the same writes.

@@ -1,9 +1,9 @@
-package dev.shardlog.index.store;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Values;
-import dev.shardlog.index.store.JsonSpans.Span;
+import dev.shardlog.documents.writes.JsonSpans.Span;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;

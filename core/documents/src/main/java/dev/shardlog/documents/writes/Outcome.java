@@ -1,4 +1,4 @@
-package dev.shardlog.query;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package dev.shardlog.index.store;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

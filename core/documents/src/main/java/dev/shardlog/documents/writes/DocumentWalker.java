@@ -1,4 +1,4 @@
-package dev.shardlog.index.store;
+package dev.shardlog.documents.writes;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -7,8 +7,6 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.util.UnicodeUtil;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -20,7 +18,7 @@ import tools.jackson.core.JsonToken;
  */
 public final class DocumentWalker {
     /** Takes the values to index. */
-    interface Sink {
+    public interface Sink {
         default void text(String path, Field field, String text) {}
 
         default void keyword(String path, Field field, String term) {}
@@ -28,6 +26,7 @@ public final class DocumentWalker {
         default void number(String path, Field field, long value) {}
     }
 
+    private static final int MAX_TERM_BYTES = 32_766;
     private static final Sink DISCARD = new Sink() {};
 
     private final Mapping mapping;
@@ -44,7 +43,7 @@ public final class DocumentWalker {
         return walk(mapping, document, DISCARD);
     }
 
-    static Map<String, Field> walk(Mapping mapping, byte[] document, Sink sink) {
+    public static Map<String, Field> walk(Mapping mapping, byte[] document, Sink sink) {
         DocumentWalker walker = new DocumentWalker(mapping, sink);
         try (JsonParser parser = JsonObject.enter(document)) {
             walker.members("", parser);
@@ -144,9 +143,16 @@ public final class DocumentWalker {
         if (term.length() > field.ignoreAbove()) {
             return;
         }
-        if (UnicodeUtil.calcUTF16toUTF8Length(term, 0, term.length()) > IndexWriter.MAX_TERM_LENGTH) {
-            throw Failure.invalid("keyword [" + path + "] is longer than " + IndexWriter.MAX_TERM_LENGTH + " bytes");
+        if (term.length() > MAX_TERM_BYTES / 3 && utf8Length(term) > MAX_TERM_BYTES) {
+            throw Failure.invalid("keyword [" + path + "] is longer than " + MAX_TERM_BYTES + " bytes");
         }
         sink.keyword(path, field, term);
+    }
+
+    /** Half of a surrogate pair counts as the three bytes of U+FFFD, which takes its place. */
+    private static int utf8Length(String term) {
+        return term.codePoints()
+                .map(point -> point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4)
+                .sum();
     }
 }

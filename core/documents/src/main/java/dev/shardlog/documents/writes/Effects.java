@@ -1,4 +1,4 @@
-package dev.shardlog.indexer;
+package dev.shardlog.documents.writes;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,17 +7,10 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.index.store.DocumentWalker;
-import dev.shardlog.index.store.JsonObject;
-import dev.shardlog.index.store.Notes;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Conditions;
-import dev.shardlog.query.Document;
-import dev.shardlog.query.Drops;
-import dev.shardlog.query.Outcome;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -33,28 +26,27 @@ import tools.jackson.core.JacksonException;
  * Decides what each write of a partition does. The decision rests only on the shard's earlier writes and on what the
  * metadata has settled for good, so every replica makes the same one. It belongs to the apply lane.
  */
-final class Effects {
+public final class Effects {
     private static final Logger LOG = LoggerFactory.getLogger(Effects.class);
 
-    private final Notes.Documents documents;
+    private final Documents documents;
     private final Mappings mappings;
     private Map<String, Map<String, Field>> wanted = new TreeMap<>();
 
-    Effects(Notes.Documents documents, Mappings mappings) {
+    public Effects(Documents documents, Mappings mappings) {
         this.documents = documents;
         this.mappings = mappings;
     }
 
     /** By scope, the fields that writes have waited for since the last call. */
-    Map<String, Map<String, Field>> takeWanted() {
+    public Map<String, Map<String, Field>> takeWanted() {
         Map<String, Map<String, Field>> taken = wanted;
         wanted = new TreeMap<>();
         return taken;
     }
 
     /** Null, with nothing changed, if the write has to wait for the metadata. */
-    @Nullable
-    Outcome apply(ClusterState state, int shard, Notes notes, LogRecord record) throws IOException {
+    public @Nullable Outcome apply(ClusterState state, int shard, Notes notes, LogRecord record) throws IOException {
         notes.advance(record.timestamp());
         Conditions conditions = null;
         Outcome outcome;
@@ -187,7 +179,7 @@ final class Effects {
     }
 
     /** Gathers the fields of the writes after one that waits, so that one commit serves many documents. */
-    void lookAhead(ClusterState state, Notes notes, List<LogRecord> later) throws IOException {
+    public void lookAhead(ClusterState state, Notes notes, List<LogRecord> later) throws IOException {
         for (LogRecord record : later) {
             if (record.write().op() == Op.DROP) {
                 return;

@@ -1,4 +1,4 @@
-package dev.shardlog.query;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,7 +18,7 @@ public final class Drops {
     private Drops() {}
 
     /** A write finds its shard by its id, so each takes the lowest number that leads to a shard of its own. */
-    static List<Write> of(String name, int generation, int shards) {
+    public static List<Write> of(String name, int generation, int shards) {
         byte[] doc = ("{\"generation\":" + generation + "}").getBytes(UTF_8);
         List<Write> drops = new ArrayList<>();
         BitSet covered = new BitSet();

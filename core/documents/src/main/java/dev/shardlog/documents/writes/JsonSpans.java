@@ -1,10 +1,10 @@
-package dev.shardlog.index.store;
+package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.shardlog.runtime.Bytes;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.lucene.util.BitUtil;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -97,7 +97,7 @@ final class JsonSpans {
     private void skipRestOfString() {
         int next = at;
         while (true) {
-            while (next + Long.BYTES <= bytes.length && isPlain((long) BitUtil.VH_LE_LONG.get(bytes, next))) {
+            while (next + Long.BYTES <= bytes.length && isPlain(Bytes.getLong(bytes, next))) {
                 next += Long.BYTES;
             }
             while (bytes[next] != '"' && bytes[next] != '\\') {

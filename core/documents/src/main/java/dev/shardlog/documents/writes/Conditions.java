@@ -1,4 +1,4 @@
-package dev.shardlog.query;
+package dev.shardlog.documents.writes;
 
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
