@@ -5,6 +5,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ public final class BackendRegistry implements Registry {
     private final String backend;
     private final ShardOrder lineup = new ShardOrder();
     private Map<String, Member> listed = Map.of();
+    private Settings settings = ClusterState.UNCREATED.settings();
     private List<Server> servers = List.of();
 
     public BackendRegistry(Metadata metadata, String backend) {
@@ -32,7 +34,8 @@ public final class BackendRegistry implements Registry {
     public List<Server> servers() {
         ClusterState state = metadata.state();
         Map<String, Member> members = state.members();
-        if (members != listed) {
+        if (members != listed || state.settings() != settings) {
+            settings = state.settings();
             listed = members;
             List<Server> latest = members.values().stream()
                     .filter(member -> member.backend().equals(backend))

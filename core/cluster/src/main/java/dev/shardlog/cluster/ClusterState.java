@@ -12,12 +12,14 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The whole of the metadata. It is immutable, so any thread may read it.
  *
  * @param version counts the commands applied; 0 before the cluster is created
+ * @param format the level that says which commands and records may be used; see {@link Release}
  * @param order the latest switch order
  * @param fences the runs of object-log services that may confirm nothing more
  * @param plans that of the latest order, after those of earlier ones that were unfinished when it came
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterState(
         long version,
+        int format,
         Settings settings,
         NavigableMap<String, BackendSpec> backends,
         NavigableMap<String, Member> members,
@@ -35,21 +38,22 @@ public record ClusterState(
         NavigableMap<String, Stored> values,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Plan> plans,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<HistoryEvent> history) {
-    /**
-     * Identifies a switch order.
-     *
-     * @param version counts the orders
-     * @param id chosen by the sender, so that a resend is recognised
-     */
-    public record Order(long version, long id) {}
+    /** Identifies a switch order by a count of the orders. */
+    public record Order(long version) {}
+
+    /** A state of 0.2.0 or earlier has no format. */
+    public ClusterState {
+        format = Math.max(format, Release.FIRST_FORMAT);
+    }
 
     public static final ClusterState UNCREATED = new ClusterState(
             0,
+            Release.FIRST_FORMAT,
             new Settings("", 0, 0, 0, Collections.emptyNavigableMap()),
             Collections.emptyNavigableMap(),
             Collections.emptyNavigableMap(),
             List.of(),
-            new Order(0, 0),
+            new Order(0),
             Collections.emptyNavigableMap(),
             Collections.emptyNavigableSet(),
             Collections.emptyNavigableMap(),
@@ -131,6 +135,18 @@ public record ClusterState(
     public List<Member> members(Role role) {
         return members.values().stream()
                 .filter(member -> member.role() == role && !hasLeft(member.name()))
+                .toList();
+    }
+
+    /** The nodes that may run, and have not said that they know a format. One that was declared lost does not count. */
+    public List<String> nodesBelowFormat(int level) {
+        return Stream.concat(members.keySet().stream(), settings.expected().keySet().stream())
+                .distinct()
+                .filter(name -> {
+                    Member member = members.get(name);
+                    return member == null || (member.liveness() != Liveness.LOST && member.format() < level);
+                })
+                .sorted()
                 .toList();
     }
 

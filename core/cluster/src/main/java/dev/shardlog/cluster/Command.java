@@ -13,10 +13,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * A change to the {@link ClusterState}. A command may be applied twice, or long after its sender gave up, so each one
- * carries the condition under which it is still right. One that covers many shards skips those where it is not.
+ * A change to the {@link ClusterState}. The metadata leader applies it, at most once, and the others get the resulting
+ * {@link Patch}. It may still arrive after others that its sender had not seen, so each one carries the condition under
+ * which it is still right. One that covers many shards skips those where it is not.
  *
- * <p>Commands are stored, so their names, fields and meanings are a file format.
+ * <p>Releases up to 0.2.0 stored commands, so a rule that changes keeps its old form for {@link Draft#replaysOldLog}. A
+ * command that is added after 0.3.0 is listed in {@link Release}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Command
@@ -27,7 +29,8 @@ public sealed interface Command
                 OrderCommand,
                 CopyCommand,
                 ChainCommand,
-                ConsumerCommand {
+                ConsumerCommand,
+                SettingsCommand {
     /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */
     void applyTo(Draft draft);
 
@@ -46,6 +49,7 @@ public sealed interface Command
         @Override
         public void applyTo(Draft draft) {
             draft.settings = settings;
+            draft.format = draft.replaysOldLog() ? Release.FIRST_FORMAT : Release.CURRENT.format();
             backends.forEach(spec -> draft.backends().put(spec.name(), spec));
             for (int number = 0; number < settings.shards(); number++) {
                 draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, number, List.of()));
@@ -65,8 +69,7 @@ public sealed interface Command
     }
 
     /**
-     * Writes and removes {@link Stored} values atomically, or fails with a conflict. A resend of one that was applied
-     * also conflicts, so the sender reads the state to learn the outcome.
+     * Writes and removes {@link Stored} values atomically, or fails with a conflict.
      *
      * @param expected the version that each of these keys must have; 0 for absent
      */

@@ -38,7 +38,7 @@ public sealed interface CopyCommand extends Command {
         }
     }
 
-    /** Grants a copy's id to the one sender that hears success. A resend conflicts, and its sender asks for the next. */
+    /** Grants a copy's id to the first that asks for it. */
     @WireName("BeginCopy")
     record BeginCopy(SegmentId copy) implements CopyCommand {
         @Override

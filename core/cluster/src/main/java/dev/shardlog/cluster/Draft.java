@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The next state while a command builds it. Each part is copied when first changed, and shared otherwise. */
 public final class Draft {
     final ClusterState before;
+    int format;
     Settings settings;
     ClusterState.Order order;
     List<Plan> plans;
@@ -31,6 +32,7 @@ public final class Draft {
     Draft(ClusterState before, boolean replaysOldLog) {
         this.replaysOldLog = replaysOldLog;
         this.before = before;
+        this.format = before.format();
         this.settings = before.settings();
         this.order = before.order();
         this.plans = before.plans();
@@ -84,7 +86,7 @@ public final class Draft {
         changeShard(number, shard -> shard.with(change.apply(shard.chain())));
     }
 
-    /** Adds to the history, if the command is signed. Call it only for a real change, so that a resend adds nothing. */
+    /** Adds to the history, if the command is signed. Call it only for a real change. */
     void note(long orderVersion, String what) {
         if (signature != null) {
             HistoryEvent event = new HistoryEvent(signature.atMicros(), signature.by(), orderVersion, what);
@@ -97,6 +99,7 @@ public final class Draft {
     ClusterState finish() {
         return new ClusterState(
                 version(),
+                format,
                 settings,
                 backends == null ? before.backends() : Collections.unmodifiableNavigableMap(backends),
                 members == null ? before.members() : Collections.unmodifiableNavigableMap(members),

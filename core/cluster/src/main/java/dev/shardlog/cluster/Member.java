@@ -8,6 +8,7 @@ import dev.shardlog.runtime.Address;
  *
  * @param backend the backend that a broker or an object-log service belongs to; otherwise empty
  * @param http the base URL of a writer or an indexer; otherwise empty
+ * @param format the highest format level that its release knows; 0 for 0.2.0 and earlier
  */
 public record Member(
         String name,
@@ -17,12 +18,30 @@ public record Member(
         Address address,
         String http,
         long incarnation,
-        Liveness liveness) {
+        Liveness liveness,
+        int format) {
+    /** One whose format {@link Membership} will fill in. */
+    public Member(
+            String name,
+            Role role,
+            String zone,
+            String backend,
+            Address address,
+            String http,
+            long incarnation,
+            Liveness liveness) {
+        this(name, role, zone, backend, address, http, incarnation, liveness, 0);
+    }
+
     public boolean up() {
         return liveness == Liveness.UP;
     }
 
     public Member with(long run, Liveness now) {
-        return new Member(name, role, zone, backend, address, http, run, now);
+        return new Member(name, role, zone, backend, address, http, run, now, format);
+    }
+
+    Member knowing(int highestFormat) {
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat);
     }
 }

@@ -55,8 +55,6 @@ public sealed interface MemberCommand extends Command {
             if (draft.before.settings().expected().containsKey(name)) {
                 draft.note(0, "removed " + name);
             }
-            // Views of the members are refreshed when this map is replaced, and must now show the node as leaving.
-            draft.members();
             Ownership.adoptOrphans(draft);
         }
     }

@@ -43,7 +43,11 @@ final class MemberSeeker {
     }
 
     <R> CompletableFuture<R> call(Request<R> request) {
-        Search<R> search = new Search<>(request);
+        return call(request, LIMIT);
+    }
+
+    <R> CompletableFuture<R> call(Request<R> request, Duration limit) {
+        Search<R> search = new Search<>(request, limit);
         search.ask(Math.max(0, search.members.indexOf(favourite)));
         return search.result;
     }
@@ -52,6 +56,7 @@ final class MemberSeeker {
         final CompletableFuture<R> result = new CompletableFuture<>();
         final List<Address> members = known.get();
         private final Request<R> request;
+        private final Duration limit;
         private final long startNs = loop.nowNs();
         private final int[] unanswered = new int[members.size()];
         private final long[] askedNs = new long[members.size()];
@@ -59,12 +64,13 @@ final class MemberSeeker {
         private int attempts;
         private String lastRefusal = "";
 
-        Search(Request<R> request) {
+        Search(Request<R> request, Duration limit) {
+            this.limit = limit;
             this.request = request;
         }
 
         void ask(int member) {
-            if (loop.hasElapsed(startNs, LIMIT)) {
+            if (loop.hasElapsed(startNs, limit)) {
                 result.completeExceptionally(Failure.unknown("the metadata store did not answer" + lastRefusal));
                 return;
             }

@@ -27,7 +27,7 @@ public final class Membership implements Presence {
     public Membership(Loop loop, MetadataClient metadata, Member node) {
         this.loop = loop;
         this.metadata = metadata;
-        this.self = newRunOf(node);
+        this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
@@ -97,7 +97,7 @@ public final class Membership implements Presence {
     private void beat() {
         Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
         if (listed) {
-            loop.after(metadata.heartbeat(name(), incarnation(), condition), again);
+            loop.after(metadata.heartbeat(name(), incarnation(), metadata.withProblems(condition)), again);
         } else {
             again.run();
         }

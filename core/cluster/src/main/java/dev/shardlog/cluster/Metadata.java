@@ -14,8 +14,10 @@ public interface Metadata {
     void onChange(Runnable listener);
 
     /**
-     * Commits a command, and returns a state that reflects it; so does {@link #state} by then. It fails with the
-     * command's refusal, or with {@code UNKNOWN} if no leader has answered within about two seconds.
+     * Commits a command, at most once however often it is resent, and returns a state that reflects it; so does {@link
+     * #state} by then. It fails with the command's refusal, or with {@code UNKNOWN} if no leader has answered within
+     * about two seconds. The command may then still land, though never after a later one from this handle, so do not
+     * plan the same request again.
      */
     CompletableFuture<ClusterState> commit(Command command);
 

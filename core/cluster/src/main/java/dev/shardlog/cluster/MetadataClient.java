@@ -7,9 +7,9 @@ import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
-import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.RelayCommands;
@@ -28,16 +28,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a copy of the {@link ClusterState} by applying the commands that the members ship, whether on the feed or with
+ * Keeps a copy of the {@link ClusterState} by applying the patches that the members ship, whether on the feed or with
  * the answer to a commit, a sync or a heartbeat. Construct it on its loop; it starts to follow at once.
  *
- * <p>In a large cluster most nodes get the commands from a relay instead ({@link FeedTree}), and only versions from the
+ * <p>In a large cluster most nodes get the patches from a relay instead ({@link FeedTree}), and only versions from the
  * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
  */
 public final class MetadataClient implements Metadata {
@@ -49,7 +51,6 @@ public final class MetadataClient implements Metadata {
     private static final Duration RELAY_PATIENCE = Duration.ofMillis(25);
     private static final Duration SHUN_RELAY_FOR = Duration.ofSeconds(2);
     private static final int MAX_SYNC_ROUNDS = 4;
-    private static final int MAX_COMMITS = 4096;
 
     private final Loop loop;
     private final Network network;
@@ -58,6 +59,8 @@ public final class MetadataClient implements Metadata {
     private final MemberSeeker feed;
     private final Trigger syncRound;
     private final GrowingTimeout fetchTimeout;
+    private final Release release;
+    private final ClientSession session;
     private final StateCopy copy;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
@@ -67,27 +70,31 @@ public final class MetadataClient implements Metadata {
     private volatile boolean reachable;
     private long answeredNs;
     private List<Address> members;
-    private int commits;
     private int syncRounds;
     private @Nullable CompletableFuture<ClusterState> nextSync;
     private @Nullable CompletableFuture<ClusterState> fetching;
 
     public MetadataClient(Loop loop, Network network, List<Address> members) {
-        this(loop, network, members, null);
+        this(loop, network, members, Release.CURRENT);
+    }
+
+    public MetadataClient(Loop loop, Network network, List<Address> members, Release release) {
+        this(loop, network, members, release, null);
         loop.execute(this::follow);
     }
 
     /** For another loop of the process that runs {@code sibling}, whose states it takes over instead of following. */
     public MetadataClient(Loop loop, Network network, MetadataClient sibling) {
-        this(loop, network, sibling.configured, sibling);
-        Runnable pass = () -> loop.execute(() -> copy.install(sibling.state()));
+        this(loop, network, sibling.configured, sibling.release, sibling);
+        Runnable pass = () -> loop.execute(() -> copy.install(sibling.copy.checked()));
         sibling.loop.execute(() -> {
             sibling.onChange(pass);
             pass.run();
         });
     }
 
-    private MetadataClient(Loop loop, Network network, List<Address> members, @Nullable MetadataClient sibling) {
+    private MetadataClient(
+            Loop loop, Network network, List<Address> members, Release release, @Nullable MetadataClient sibling) {
         if (members.isEmpty()) {
             throw Failure.invalid("no metadata members are listed");
         }
@@ -101,7 +108,9 @@ public final class MetadataClient implements Metadata {
         this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
         this.sibling = sibling;
         this.avoidsRelayUntilNs = loop.nowNs();
-        this.copy = new StateCopy(loop);
+        this.release = release;
+        this.session = new ClientSession(loop);
+        this.copy = new StateCopy(loop, release);
         copy.onChange(this::noticeMembers);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
     }
@@ -119,20 +128,29 @@ public final class MetadataClient implements Metadata {
     /** After a refusal too, {@link #state} is at least the state that refused the command. */
     @Override
     public CompletableFuture<ClusterState> commit(Command command) {
-        if (commits >= MAX_COMMITS) {
-            return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many metadata commits are waiting"));
-        }
-        commits++;
-        long since = since();
-        return leader.call(new CommitCommand(command, since))
-                .whenComplete((outcome, error) -> commits--)
-                .thenCompose(outcome -> {
-                    Refusal refusal = outcome.refusal();
-                    return loop.within(MemberSeeker.LIMIT, "fetching the metadata", reach(outcome.delta(), since))
-                            .thenCompose(now -> refusal == null
-                                    ? completedFuture(now)
-                                    : failedFuture(new Failure(refusal.kind(), refusal.message())));
-                });
+        return commit(command, MemberSeeker.LIMIT);
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        // A command says which version its sender knew, and one that knew none could be of any age.
+        CompletableFuture<ClusterState> known = state().isCreated()
+                ? completedFuture(state())
+                : leader.call(new SyncState(0), patience).thenCompose(delta -> absorb(delta, leader));
+        return known.thenCompose(seen -> {
+            release.requireAllowed(command, seen);
+            long since = since();
+            return session.issue(
+                            (stamp, limit) -> leader.call(new CommitCommand(command, stamp, since), limit),
+                            seen.version(),
+                            patience)
+                    .thenCompose(outcome -> {
+                        Refusal refusal = outcome.refusal();
+                        return loop.within(patience, "fetching the metadata", reach(outcome.delta(), since))
+                                .thenCompose(now ->
+                                        refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
+                    });
+        });
     }
 
     @Override
@@ -177,6 +195,29 @@ public final class MetadataClient implements Metadata {
                 .thenApply(told -> members.stream()
                         .filter(address -> told.getOrDefault(address, false))
                         .toList());
+    }
+
+    /** The address of the metadata member of this name, from the disk of any member. It needs no leader. */
+    public CompletableFuture<Optional<Address>> locate(String member) {
+        return askAll(new LocateMember(member), Optional::of, Optional.<Address>empty())
+                .thenApply(found ->
+                        found.values().stream().flatMap(Optional::stream).findFirst());
+    }
+
+    Release release() {
+        return release;
+    }
+
+    /** Adds what is wrong with this copy. */
+    Condition withProblems(Condition condition) {
+        List<String> own = copy.problems();
+        return own.isEmpty()
+                ? condition
+                : new Condition(
+                        condition.waitingFor(),
+                        condition.figures(),
+                        Stream.concat(condition.problems().stream(), own.stream())
+                                .toList());
     }
 
     /** Takes the place of this node in the {@link FeedTree}. */
@@ -265,7 +306,7 @@ public final class MetadataClient implements Metadata {
         avoidsRelayUntilNs = loop.nowNs() + SHUN_RELAY_FOR.toNanos();
     }
 
-    /** The version after which the leader's answer should carry the commands. */
+    /** The version after which the leader's answer should carry the patches. */
     private long since() {
         return trustedRelay() == null ? state().version() : MetadataProtocol.VERSION_ONLY;
     }
@@ -291,30 +332,34 @@ public final class MetadataClient implements Metadata {
     /** Completes once {@link #state} has reached the delta's version. */
     private CompletableFuture<ClusterState> absorb(Delta delta, MemberSeeker source) {
         noteAnswer();
-        return copy.apply(delta)
-                ? completedFuture(state())
-                : fetch(source.favourite(), delta.version()).thenCompose(fetched -> absorb(delta, source));
+        return catchUp(source.favourite(), delta.version(), !copy.apply(delta));
     }
 
-    /** The whole state can be tens of megabytes, so one fetch runs at a time, and gets longer after each timeout. */
-    private CompletableFuture<ClusterState> fetch(Address member, long atLeast) {
-        if (fetching != null) {
-            return fetching;
+    /** What is lacking may be large, so one step runs at a time, whoever waits for it. */
+    private CompletableFuture<ClusterState> catchUp(Address member, long version, boolean needsWhole) {
+        if (state().version() >= version) {
+            return completedFuture(state());
         }
-        CompletableFuture<ClusterState> fetched = new CompletableFuture<>();
-        fetching = fetched;
-        loop.when(
-                fetchTimeout.call(allowed -> network.call(member, new FetchState(atLeast), allowed)),
-                whole -> {
-                    fetching = null;
+        CompletableFuture<ClusterState> step = fetching;
+        if (step == null) {
+            step = needsWhole
+                    ? fetch(member, version)
+                    : fetchTimeout
+                            .call(allowed -> network.call(member, new FollowCommands(state().version()), allowed))
+                            .thenCompose(more -> copy.apply(more) ? completedFuture(state()) : fetch(member, version));
+            step = step.whenComplete((reached, error) -> fetching = null);
+            fetching = step;
+            loop.detach(step);
+        }
+        return step.thenCompose(reached -> catchUp(member, version, false));
+    }
+
+    private CompletableFuture<ClusterState> fetch(Address member, long atLeast) {
+        return StatePieces.fetch(Transfers.Source.at(network, member, fetchTimeout), atLeast, release)
+                .thenApply(whole -> {
                     copy.install(whole);
-                    fetched.complete(whole);
-                },
-                failure -> {
-                    fetching = null;
-                    fetched.completeExceptionally(failure);
+                    return state();
                 });
-        return fetched;
     }
 
     /** The configuration only has to name one member that is still there. The others are learned from the state. */

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -16,29 +17,47 @@ public final class MetadataProtocol {
     /** The longest that a member holds a {@link FollowCommands} when nothing happens. */
     public static final Duration POLL_HOLD = Duration.ofMillis(300);
 
-    /** The largest encoded command. */
-    public static final int MAX_COMMAND_BYTES = 4 << 20;
+    /** The largest encoded patch. */
+    public static final int MAX_PATCH_BYTES = 4 << 20;
 
-    /** A caller that has a relay gives this as its version, so that the leader's answer carries no commands. */
+    /** A caller that has a relay gives this as its version, so that the leader's answer carries no patches. */
     public static final long VERSION_ONLY = Long.MAX_VALUE;
 
     private MetadataProtocol() {}
 
     /**
-     * The newest commands, the last of which made {@code version}. If they do not reach back to the caller's version,
-     * the caller needs {@link FetchState}.
+     * The patches that follow the caller's version, up to about one piece's worth, so they may end before {@code
+     * version}. If there are none although the caller is behind, it needs {@link FetchState}.
      */
-    public record Delta(long version, List<Command> commands) {}
+    public record Delta(long version, List<Patch> patches) {}
 
-    /** Why the state machine refused a command. */
-    public record Refusal(Failure.Kind kind, String message) {}
+    /**
+     * Why a command was not applied, or, with the kind {@code UNKNOWN}, why nobody can tell any more.
+     *
+     * @param overtaken whether the only reason is an order that its sender had not seen
+     */
+    public record Refusal(Failure.Kind kind, String message, boolean overtaken) {
+        public Failure failure() {
+            return new Failure(kind, message);
+        }
+    }
 
     /** A refusal comes with a delta too, so that the caller can see what it lost to. */
     public record Outcome(Delta delta, @Nullable Refusal refusal) {}
 
+    /**
+     * What all copies of one command share.
+     *
+     * @param session drawn at random by each client
+     * @param sequence counts the session's commands
+     * @param oldestAwaited the client has the outcome of every command below this, or has given it up
+     * @param issuedAt the newest version that the client knew before it first sent the command
+     */
+    public record Stamp(long session, long sequence, long oldestAwaited, long issuedAt) {}
+
     /** To the leader. Here and below, {@code since} is the version that the caller has. */
     @WireName("metadata.commit-command")
-    public record CommitCommand(Command command, long since) implements Request<Outcome> {}
+    public record CommitCommand(Command command, Stamp stamp, long since) implements Request<Outcome> {}
 
     /** To the leader, which answers once a majority has confirmed that it still leads. */
     @WireName("metadata.sync-state")
@@ -54,7 +73,7 @@ public final class MetadataProtocol {
 
     /** To any member that has reached version {@code atLeast}. */
     @WireName("metadata.fetch-state")
-    public record FetchState(long atLeast) implements Request<ClusterState> {}
+    public record FetchState(long atLeast) implements Request<Piece> {}
 
     /** To the leader. Its answer backs up the feed, whose member may be paused. */
     @WireName("metadata.node-heartbeat")
@@ -72,6 +91,10 @@ public final class MetadataProtocol {
     /** To any member, with or without a leader. The answer is empty if the member waits for nothing. */
     @WireName("metadata.ask-waiting-for")
     public record AskWaitingFor() implements Request<String> {}
+
+    /** To any member, with or without a leader. It answers from its disk, or fails as {@code NOT_FOUND}. */
+    @WireName("metadata.locate-member")
+    public record LocateMember(String name) implements Request<Address> {}
 
     /** Tells a member that waits at its gate to go on without what {@code member} held. */
     @WireName("metadata.declare-member-lost")

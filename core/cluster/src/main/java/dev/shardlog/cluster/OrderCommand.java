@@ -13,27 +13,35 @@ public sealed interface OrderCommand extends Command {
     /** An operator orders shards onto a backend, unless another order has come since {@code ifVersion}. */
     @WireName("Switch")
     record Switch(
-            long id,
             long ifVersion,
             String to,
             List<Integer> shards,
             @Nullable Pacing pacing) implements OrderCommand {
-        public Switch(long id, long ifVersion, String to, List<Integer> shards) {
-            this(id, ifVersion, to, shards, null);
+        public Switch(long unusedId, long ifVersion, String to, List<Integer> shards, Pacing pacing) {
+            this(ifVersion, to, shards, pacing);
+        }
+
+        public Switch(long unusedId, long ifVersion, String to, List<Integer> shards) {
+            this(ifVersion, to, shards);
+        }
+
+        public Switch(long ifVersion, String to, List<Integer> shards) {
+            this(ifVersion, to, shards, null);
         }
 
         @Override
         public void applyTo(Draft draft) {
             String backend = draft.before.backend(to).name();
-            if (draft.order.equals(new ClusterState.Order(ifVersion + 1, id))) {
+            Pacing pace = requireNonNullElse(pacing, Pacing.AT_ONCE);
+            if (Plans.repeatsLatest(draft.before, ifVersion, backend, shards, pace)) {
                 return;
             }
             if (draft.order.version() != ifVersion) {
                 throw Failure.conflict(
                         "the order expects version " + ifVersion + ", but the latest is " + draft.order.version());
             }
-            draft.order = new ClusterState.Order(ifVersion + 1, id);
-            Plans.begin(draft, backend, shards, requireNonNullElse(pacing, Pacing.AT_ONCE));
+            draft.order = new ClusterState.Order(ifVersion + 1);
+            Plans.begin(draft, backend, shards, pace);
         }
     }
 

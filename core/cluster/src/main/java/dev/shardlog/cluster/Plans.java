@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The state machine's rules for orders and their plans. */
@@ -43,6 +44,16 @@ final class Plans {
                 "ordered " + origins.size() + (origins.size() == 1 ? " shard to " : " shards to ") + to
                         + (waves.size() > 1 ? " in " + waves.size() + " waves" : "")
                         + (pacing.isGuarded() ? ", guarded" : ""));
+    }
+
+    /** Whether an operator has given the latest order again, with the same condition, perhaps through another node. */
+    static boolean repeatsLatest(ClusterState state, long ifVersion, String to, List<Integer> numbers, Pacing pacing) {
+        return state.order().version() == ifVersion + 1
+                && state.plan(ifVersion + 1)
+                        .filter(plan -> plan.to().equals(to)
+                                && plan.pacing().equals(pacing)
+                                && plan.origins().keySet().equals(Set.copyOf(numbers)))
+                        .isPresent();
     }
 
     /** Repeating an order must not make a rollback forget where the shard came from. */
@@ -113,7 +124,7 @@ final class Plans {
     /** It counts as an order, which a delayed one cannot undo. It clears its shards itself, so it needs no coordinator. */
     private static Plan rollBack(Draft draft, Plan plan, String reason) {
         long order = draft.order.version() + 1;
-        draft.order = new ClusterState.Order(order, 0);
+        draft.order = new ClusterState.Order(order);
         for (Shard shard : plan.shards(draft.before)) {
             String origin = requireNonNull(plan.origins().get(shard.number()));
             if (!draft.replaysOldLog() && !origin.equals(shard.target()) && isDismantled(draft.before, origin)) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * What a cluster is created with. Only the expected nodes change afterwards.
+ * What a cluster is created with. Only the retention and the expected nodes change afterwards.
  *
  * @param id tells this cluster from others, in a shared bucket too
  * @param retentionMillis how long ended segments are kept even if no consumer needs them
@@ -20,6 +20,10 @@ public record Settings(String id, int shards, int replicas, long retentionMillis
         NavigableMap<String, Role> changed = new TreeMap<>(expected);
         change.accept(changed);
         return new Settings(id, shards, replicas, retentionMillis, Collections.unmodifiableNavigableMap(changed));
+    }
+
+    Settings retaining(long millis) {
+        return new Settings(id, shards, replicas, millis, expected);
     }
 
     public List<String> expected(Role role) {

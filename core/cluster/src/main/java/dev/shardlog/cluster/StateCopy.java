@@ -3,7 +3,6 @@ package dev.shardlog.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.MetadataProtocol.Delta;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,26 +12,40 @@ import java.util.concurrent.CompletableFuture;
 
 /** A node's copy of the {@link ClusterState}, which only moves forward, and those who wait for it to move. */
 final class StateCopy {
-    private static final int RELAYED_COMMANDS = 256;
+    private static final int RELAYED_PATCHES = 256;
 
     private final Loop loop;
-    private final RecentCommands recent;
+    private final Release release;
+    private final RecentPatches recent;
+    private final DifferenceReport difference;
     private final List<Runnable> listeners = new ArrayList<>();
     private final NavigableMap<Long, CompletableFuture<ClusterState>> awaited = new TreeMap<>();
-    private volatile ClusterState state = ClusterState.UNCREATED;
+    private volatile CheckedState checked = CheckedState.UNCREATED;
+    private boolean differs;
 
-    StateCopy(Loop loop) {
+    StateCopy(Loop loop, Release release) {
         this.loop = loop;
-        this.recent = new RecentCommands(loop, RELAYED_COMMANDS);
+        this.release = release;
+        this.recent = new RecentPatches(loop, RELAYED_PATCHES);
+        this.difference = new DifferenceReport(loop);
     }
 
     /** Any thread may call. */
     ClusterState state() {
-        return state;
+        return checked.state();
     }
 
-    RecentCommands recent() {
+    /** Any thread may call. */
+    CheckedState checked() {
+        return checked;
+    }
+
+    RecentPatches recent() {
         return recent;
+    }
+
+    List<String> problems() {
+        return difference.problems();
     }
 
     void onChange(Runnable listener) {
@@ -40,48 +53,53 @@ final class StateCopy {
     }
 
     CompletableFuture<ClusterState> reaching(long version) {
-        return version <= state.version()
-                ? completedFuture(state)
+        return version <= checked.version()
+                ? completedFuture(state())
                 : awaited.computeIfAbsent(version, absent -> new CompletableFuture<>());
     }
 
-    /** Returns whether the copy is now at the delta's version. It is not if the commands do not reach back to it. */
+    /** Returns false if the copy needs a whole state: the patches do not reach back to it, or it has proved wrong. */
     boolean apply(Delta delta) {
-        long lacking = delta.version() - state.version();
-        List<Command> commands = delta.commands();
-        if (lacking <= 0 || lacking > commands.size()) {
-            return lacking <= 0;
-        }
-        ClusterState next = state;
-        try {
-            for (Command command : commands.subList(commands.size() - (int) lacking, commands.size())) {
-                next = next.apply(command);
-                recent.add(command);
+        CheckedState next = checked;
+        for (Patch patch : delta.patches()) {
+            if (!differs && patch.version() == next.version() + 1) {
+                release.requireKnown(patch.format());
+                CheckedState patched = patch.applyTo(next);
+                differs = patched.checksum() != patch.checksum();
+                if (differs) {
+                    difference.found(patch.version());
+                } else {
+                    next = patched;
+                    recent.add(patch);
+                }
             }
-        } catch (Failure refusal) {
-            loop.fail(new IllegalStateException("this copy of the metadata refuses a committed command", refusal));
-            throw refusal;
         }
-        advance(next);
-        return true;
+        if (next.version() > checked.version()) {
+            advance(next);
+        }
+        long firstOffered = delta.patches().isEmpty()
+                ? Long.MAX_VALUE
+                : delta.patches().getFirst().version();
+        return delta.version() <= next.version() || (!differs && firstOffered <= next.version() + 1);
     }
 
-    void install(ClusterState whole) {
-        if (whole.version() > state.version()) {
+    void install(CheckedState whole) {
+        if (whole.version() > checked.version()) {
+            differs = false;
             recent.skipTo(whole.version());
             advance(whole);
         }
     }
 
-    private void advance(ClusterState next) {
-        state = next;
+    private void advance(CheckedState next) {
+        checked = next;
         try {
             List.copyOf(listeners).forEach(Runnable::run);
         } catch (RuntimeException unexpected) {
             loop.fail(unexpected);
         }
         while (!awaited.isEmpty() && awaited.firstKey() <= next.version()) {
-            awaited.pollFirstEntry().getValue().complete(state);
+            awaited.pollFirstEntry().getValue().complete(state());
         }
     }
 }

@@ -196,10 +196,10 @@ final class ClusterStateTest {
     @Test
     @Tag("trap-47")
     void anOrderAndItsClearanceCannotOutliveTheNextOrder() {
-        Command there = new OrderCommand.Switch(1, 0, "objects", List.of(0));
-        apply(there, there, new OrderCommand.Switch(2, 1, "brokers", List.of(0)));
+        Command there = new OrderCommand.Switch(0, "objects", List.of(0));
+        apply(there, there, new OrderCommand.Switch(1, "brokers", List.of(0)));
         assertRefused(there, Failure.Kind.CONFLICT);
-        apply(new OrderCommand.Switch(3, 2, "objects", List.of(0)), new OrderCommand.Clear(1, List.of(0)));
+        apply(new OrderCommand.Switch(2, "objects", List.of(0)), new OrderCommand.Clear(1, List.of(0)));
         assertThat(state.shard(0).target()).isEqualTo("brokers");
         apply(new OrderCommand.Clear(3, List.of(0)));
         assertThat(state.shard(0).target()).isEqualTo("objects");
@@ -207,8 +207,8 @@ final class ClusterStateTest {
 
     @Test
     void anOrderNamesKnownShardsAndBackends() {
-        assertRefused(new OrderCommand.Switch(1, 0, "tape", List.of(0)), Failure.Kind.INVALID);
-        assertRefused(new OrderCommand.Switch(1, 0, "objects", List.of(0, 4)), Failure.Kind.NOT_FOUND);
+        assertRefused(new OrderCommand.Switch(0, "tape", List.of(0)), Failure.Kind.INVALID);
+        assertRefused(new OrderCommand.Switch(0, "objects", List.of(0, 4)), Failure.Kind.NOT_FOUND);
         assertThat(state.shard(0).desired()).isEqualTo("brokers");
     }
 

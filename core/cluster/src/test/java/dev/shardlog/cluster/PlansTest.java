@@ -30,7 +30,7 @@ class PlansTest {
     }
 
     private void order(String to, Pacing pacing, Integer... shards) {
-        apply(new OrderCommand.Switch(1, state.order().version(), to, List.of(shards), pacing));
+        apply(new OrderCommand.Switch(state.order().version(), to, List.of(shards), pacing));
     }
 
     private void steer(long order, Turn turn) {
@@ -51,8 +51,7 @@ class PlansTest {
 
         steer(3, Turn.ROLL_BACK);
         assertThat(targets()).isEqualTo("acaa");
-        assertThatThrownBy(() -> apply(new OrderCommand.Switch(9, 3, "b", ALL)))
-                .hasMessageContaining("the latest is 4");
+        assertThatThrownBy(() -> apply(new OrderCommand.Switch(3, "b", ALL))).hasMessageContaining("the latest is 4");
     }
 
     @Test

@@ -1,9 +1,6 @@
 package dev.shardlog.gateway;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import dev.shardlog.client.api.TokenList;
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
@@ -69,11 +66,14 @@ final class TokenEndpoints {
             if (state.values(TokenBook.PREFIX).size() >= MAX_TOKENS) {
                 throw Failure.invalid("there are " + MAX_TOKENS + " tokens, which is the limit");
             }
-            return put(new Command.Put(Map.of(key, 0L), Map.of(key, Wire.encode(entry)), List.of()))
+            if (state.values().containsKey(key)) {
+                throw Failure.conflict("there is a token '" + name + "' already");
+            }
+            return metadata.commit(new Command.Put(Map.of(key, 0L), Map.of(key, Wire.encode(entry)), List.of()))
                     .thenApply(after -> {
                         Stored stored = after.values().get(key);
                         if (stored == null || !Entry.of(stored).hasSecret(secret)) {
-                            throw Failure.conflict("there is a token '" + name + "' already");
+                            throw Failure.conflict("the token '" + name + "' has been revoked meanwhile");
                         }
                         return Replies.ok(new TokenList.Created(name, TokenBook.spell(name, stored.version(), secret)));
                     });
@@ -89,16 +89,9 @@ final class TokenEndpoints {
                     if (stored == null) {
                         throw new Failure(Failure.Kind.NOT_FOUND, "there is no token '" + name + "'");
                     }
-                    return put(new Command.Put(Map.of(key, stored.version()), Map.of(), List.of(key)));
+                    return metadata.commit(new Command.Put(Map.of(key, stored.version()), Map.of(), List.of(key)));
                 })
                 .thenApply(state -> Replies.acknowledged());
-    }
-
-    /** A command that was applied conflicts with its own resend, so the state says what happened. */
-    private CompletableFuture<ClusterState> put(Command.Put command) {
-        return metadata.commit(command)
-                .exceptionallyCompose(error ->
-                        Failure.of(error).kind() == Failure.Kind.CONFLICT ? metadata.sync() : failedFuture(error));
     }
 
     /** The error does not quote the name, which could be a token given in its place. */

@@ -1,8 +1,8 @@
 package dev.shardlog.metadata;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.shardlog.cluster.Patch;
 import dev.shardlog.metadata.Image.Entry;
-import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
@@ -23,7 +23,14 @@ sealed interface Change {
     @WireName("Fold")
     record Fold(long through) implements Change {}
 
-    /** Replaces the snapshot and drops every entry. */
+    /** One of the {@link StatePieces} of the next {@link Install}. */
+    @WireName("Part")
+    record Part(Patch piece) implements Change {}
+
+    /** Replaces the snapshot with the parts so far, and drops every entry. */
     @WireName("Install")
-    record Install(Snapshot snapshot) implements Change {}
+    record Install(long index, int term, Sessions sessions) implements Change {}
+
+    @WireName("Sit")
+    record Sit(Image.Seat seat) implements Change {}
 }

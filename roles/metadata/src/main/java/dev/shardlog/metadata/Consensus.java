@@ -1,11 +1,16 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.ClusterState;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
-import dev.shardlog.metadata.RaftCodec.Nothing;
+import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.MetadataProtocol.Stamp;
+import dev.shardlog.cluster.Transfers;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Invariants;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import io.microraft.Ordered;
@@ -17,35 +22,56 @@ import io.microraft.exception.CannotReplicateException;
 import io.microraft.exception.IndeterminateStateException;
 import io.microraft.exception.NotLeaderException;
 import io.microraft.statemachine.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A member's part in Raft: MicroRaft, assembled on this node's loop, network and store, and applying to a feed. */
 final class Consensus {
     private static final int MAX_UNCOMMITTED = 4096;
 
-    /** With the largest commands, one append stays below the largest message. */
-    private static final int MAX_APPEND_ENTRIES = Network.MAX_MESSAGE_BYTES / MetadataProtocol.MAX_COMMAND_BYTES - 2;
+    /** With the largest patches, one append stays below the largest message. */
+    private static final int MAX_APPEND_ENTRIES = Network.MAX_MESSAGE_BYTES / MetadataProtocol.MAX_PATCH_BYTES - 2;
 
     private final Address self;
+    private final MemberStore store;
+    private final Feed feed;
+    private final Decider decider;
+    private final RaftScheduler scheduler;
+    private final RaftTransport transport;
+    private final Machine machine;
     private final RaftNode node;
 
+    /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
+    private Ledger ahead = Ledger.EMPTY;
+
+    private int aheadTerm;
+    private boolean closed;
+
+    /** {@code differs} runs if a patch shows that this member's state is not the leader's. */
     Consensus(
             Loop loop,
             Network network,
-            Address self,
-            List<Address> members,
+            Image.Seat seat,
             MemberStore store,
             Feed feed,
+            Transfers transfers,
             AwakeClock clock,
-            MetadataTuning tuning) {
-        RaftCodec codec = new RaftCodec(members);
-        RaftScheduler scheduler = new RaftScheduler(loop, store::lastFlushNs);
-        RaftTransport transport = new RaftTransport(loop, network, self, members, codec);
+            MetadataTuning tuning,
+            Runnable differs) {
+        this.self = seat.self();
+        this.store = store;
+        this.feed = feed;
+        this.decider = new Decider(tuning.release(), tuning.sessionCapacity());
+        RaftCodec codec = new RaftCodec(seat.members());
+        this.scheduler = new RaftScheduler(loop, store::lastFlushNs);
+        this.transport = new RaftTransport(loop, network, self, seat.members(), codec, transfers, tuning.release());
+        this.machine = new Machine(loop, feed, store.tip().index(), differs);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
                 .setRestoredState(codec.restore(self, store.image()))
@@ -55,18 +81,17 @@ final class Consensus {
                 .setRandom(new Random(loop.random().nextLong()))
                 .setTransport(transport)
                 .setStore(new RaftStorage(loop, store))
-                .setStateMachine(new Machine(loop, feed))
+                .setStateMachine(machine)
                 .setRaftNodeReportListener(report -> {
                     if (report.getStatus() == RaftNodeStatus.TERMINATED) {
                         loop.fail(new IllegalStateException("Raft has stopped: " + report));
                     }
                 })
                 .build();
-        this.self = self;
         this.node = built;
         loop.when(
                 built.start(),
-                started -> transport.deliverTo(message -> scheduler.handleNow(built, message)),
+                started -> transport.deliverTo(message -> scheduler.now(() -> built.handle(message))),
                 loop::fail);
     }
 
@@ -94,26 +119,54 @@ final class Consensus {
 
     /** Whether this member believes that it leads. It may have been deposed. */
     boolean leads() {
-        return new RaftCodec.Peer(self).equals(node.getTerm().getLeaderEndpoint());
+        return !closed && new RaftCodec.Peer(self).equals(node.getTerm().getLeaderEndpoint());
     }
 
-    CompletableFuture<Applied> commit(Command command) {
-        return result(node.replicate(command));
+    /**
+     * Decides a command on the state that the log so far leads to, and completes once that decision is committed. If it
+     * is, so is every entry before it, so a deposed leader's decisions never meet a state that they were not made for.
+     */
+    CompletableFuture<Optional<Refusal>> commit(Command command, @Nullable Stamp stamp) {
+        if (!leads()) {
+            return failedFuture(Failure.retryable(self + " is not the leader"));
+        }
+        if (aheadTerm != term()) {
+            aheadTerm = term();
+            ahead = feed.ledger();
+            store.entriesAfter(machine.applied).forEach(entry -> ahead = ahead.after(entry.decision()));
+        }
+        Decider.Ruling ruling = decider.decide(ahead, command, stamp);
+        long last = store.tip().index();
+        List<CompletableFuture<Ordered<Done>>> replicated = new ArrayList<>(1);
+        // Nothing may come between deciding and appending.
+        scheduler.now(() -> replicated.add(node.replicate(ruling.decision())));
+        if (store.tip().index() > last) {
+            ahead = ruling.after();
+        } else {
+            Invariants.require(replicated.getFirst().isDone(), "Raft appends or refuses a decision at once");
+        }
+        return result(replicated.getFirst()).thenApply(committed -> Optional.ofNullable(ruling.refusal()));
     }
 
     /** Commits an entry that changes nothing. It completes while this member is still the leader. */
-    CompletableFuture<Applied> barrier() {
-        return result(node.replicate(Nothing.NOTHING));
+    CompletableFuture<Done> barrier() {
+        return result(node.replicate(Decision.NOTHING));
     }
 
     /** Completes once the feed holds every command committed before this call. */
-    CompletableFuture<Applied> read() {
-        return result(node.query(Nothing.NOTHING, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+    CompletableFuture<Done> read() {
+        return result(node.query(Decision.NOTHING, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
     }
 
-    private CompletableFuture<Applied> result(CompletableFuture<Ordered<Applied>> ordered) {
+    /** Leaves Raft as a crash would, once its loop is closed too. */
+    void close() {
+        closed = true;
+        transport.close();
+    }
+
+    private CompletableFuture<Done> result(CompletableFuture<Ordered<Done>> ordered) {
         return ordered.handle((value, error) -> switch (error) {
-            case null -> value.getResult();
+            case null -> Done.DONE;
             case NotLeaderException notLeader -> throw Failure.retryable(self + " is not the leader");
             case CannotReplicateException busy -> throw Failure.retryable(self + " has too much uncommitted");
             case IndeterminateStateException deposed -> throw Failure.unknown(self + " was deposed meanwhile");
@@ -122,11 +175,30 @@ final class Consensus {
     }
 
     /** A snapshot is a reference to the immutable state, so taking one costs nothing. */
-    private record Machine(Loop loop, Feed feed) implements StateMachine {
+    private static final class Machine implements StateMachine {
+        private final Loop loop;
+        private final Feed feed;
+        private final long checkedAfter;
+        private final Runnable differs;
+        private long applied;
+
+        /** Entries up to {@code checkedAfter} came through the gate, and taking them again would mend nothing. */
+        Machine(Loop loop, Feed feed, long checkedAfter, Runnable differs) {
+            this.loop = loop;
+            this.feed = feed;
+            this.checkedAfter = checkedAfter;
+            this.differs = differs;
+        }
+
         @Override
         public Object runOperation(long index, Object operation) {
             try {
-                return operation instanceof Command command ? feed.apply(command) : new Applied(feed.state(), null);
+                Decision decision = (Decision) operation;
+                applied = decision.equals(Decision.NOTHING) ? applied : index; // A read has no index of its own.
+                if (!feed.apply(decision) && index > checkedAfter) {
+                    loop.execute(differs);
+                }
+                return Done.DONE;
             } catch (RuntimeException | Error fatal) {
                 loop.fail(fatal); // The library would skip the command on this member alone.
                 throw fatal;
@@ -135,17 +207,18 @@ final class Consensus {
 
         @Override
         public void takeSnapshot(long index, Consumer<Object> chunks) {
-            chunks.accept(feed.state());
+            chunks.accept(feed.ledger());
         }
 
         @Override
         public void installSnapshot(long index, List<Object> chunks) {
-            feed.install((ClusterState) chunks.getFirst());
+            applied = index;
+            feed.install((Ledger) chunks.getFirst());
         }
 
         @Override
         public Object getNewTermOperation() {
-            return Nothing.NOTHING;
+            return Decision.NOTHING;
         }
     }
 }

@@ -191,7 +191,7 @@ final class FailureDetector {
         if (!watch.judging) {
             watch.judging = true;
             loop.detach(consensus
-                    .commit(new MemberCommand.Judge(member.name(), member.incarnation(), verdict))
+                    .commit(new MemberCommand.Judge(member.name(), member.incarnation(), verdict), null)
                     .whenComplete((applied, error) -> watch.judging = false));
         }
     }

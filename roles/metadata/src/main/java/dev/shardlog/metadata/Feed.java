@@ -1,37 +1,42 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
-import dev.shardlog.cluster.RecentCommands;
+import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.RecentPatches;
 import dev.shardlog.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 
-/** This member's applied state, with the latest commands that led to it. */
+/** What this member has applied, with the latest patches that led to it. */
 final class Feed {
-    private final RecentCommands recent;
-    private ClusterState state = ClusterState.UNCREATED;
+    private final RecentPatches recent;
+    private Ledger ledger = Ledger.EMPTY;
 
     Feed(Loop loop, int capacity) {
-        this.recent = new RecentCommands(loop, capacity);
+        this.recent = new RecentPatches(loop, capacity);
+    }
+
+    Ledger ledger() {
+        return ledger;
     }
 
     ClusterState state() {
-        return state;
+        return ledger.state();
     }
 
-    Applied apply(Command command) {
-        Applied applied = Applied.of(state, command);
-        if (applied.refusal() == null) {
-            state = applied.state();
-            recent.add(command);
+    /** Returns whether the result is the one that the leader had. */
+    boolean apply(Decision decision) {
+        ledger = ledger.after(decision);
+        Patch patch = decision.patch();
+        if (patch != null) {
+            recent.add(patch);
         }
-        return applied;
+        return patch == null || patch.checksum() == ledger.checked().checksum();
     }
 
-    void install(ClusterState snapshot) {
-        state = snapshot;
-        recent.skipTo(snapshot.version());
+    void install(Ledger snapshot) {
+        ledger = snapshot;
+        recent.skipTo(snapshot.state().version());
     }
 
     Delta since(long version) {

@@ -2,6 +2,11 @@ package dev.shardlog.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Transfers;
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
@@ -17,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +43,9 @@ import org.slf4j.LoggerFactory;
  *
  * Either way it has no vote left in the term that it takes. An answer stays good for the whole run, because all that
  * matters is that it was given after the run began.
+ *
+ * <p>The list of members changes only here, the second way, and only if most of the stored list has come along. Those
+ * that were left out are then too few to elect a leader of their own.
  */
 final class Gate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -51,33 +60,44 @@ final class Gate {
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
     @WireName("metadata.hand-over")
-    record HandOver(boolean barrier) implements Request<Image> {}
+    record HandOver(boolean barrier) implements Request<Piece> {}
 
     /**
      * How far a member has come.
      *
      * @param forgetful whether it knows that it lacks something: its disk is empty or damaged
+     * @param had where the log of a damaged disk ended, if that is known
+     * @param expected how many members its state expects, which stands in for a seat that it has not stored yet
      */
-    record Standing(int term, Image.Tip tip, boolean forgetful, boolean leads) {}
+    record Standing(
+            int term,
+            Image.Tip tip,
+            boolean forgetful,
+            Image.@Nullable Tip had,
+            boolean leads,
+            Image.@Nullable Seat seat,
+            int expected) {}
 
     private final Loop loop;
     private final Network network;
     private final Address self;
     private final List<Address> members;
+    private final Release release;
     private final Image stored;
+    private final ClusterState storedState;
     private final Map<Address, Standing> standings = new HashMap<>();
     private final Map<Address, String> objections = new HashMap<>();
     private final Set<Address> asked = new HashSet<>();
     private final Set<Address> lost = new HashSet<>();
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
-    /** The image may be large. */
     private final GrowingTimeout handOverTimeout;
 
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
 
-    Gate(Loop loop, Network network, Address self, List<Address> members, StoreFormat.Contents disk) {
+    Gate(Loop loop, Network network, Address self, List<Address> members, StoreFormat.Contents disk, Release release) {
+        this.release = release;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -86,7 +106,18 @@ final class Gate {
         this.source = self;
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
-        standings.put(self, new Standing(stored.term(), stored.tip(), forgetful, false));
+        this.storedState = stored.latest();
+        StoreFormat.Mark whole = disk.whole();
+        standings.put(
+                self,
+                new Standing(
+                        Math.max(stored.term(), whole == null ? 0 : whole.term()),
+                        stored.tip(),
+                        forgetful,
+                        whole == null ? null : whole.tip(),
+                        false,
+                        stored.seat(),
+                        storedState.settings().expected(Role.METADATA).size()));
         loop.execute(this::survey);
         loop.schedule(QUIET_FOR, () -> {
             if (!passed.isDone()) {
@@ -102,6 +133,11 @@ final class Gate {
 
     Image stored() {
         return stored;
+    }
+
+    /** The state after all that the disk holds, committed or not. */
+    ClusterState storedState() {
+        return storedState;
     }
 
     Standing standing() {
@@ -168,8 +204,9 @@ final class Gate {
     private void copy(Address from, boolean barrier) {
         source = from;
         copying = true;
+        Transfers.Source member = Transfers.Source.at(network, from, handOverTimeout);
         loop.when(
-                handOverTimeout.call(allowed -> network.call(from, new HandOver(barrier), allowed)),
+                member.ask(new HandOver(barrier)).thenCompose(first -> ImagePieces.fetch(member, first, release)),
                 image -> {
                     copying = false;
                     if (barrier || (obstacle() == null && isBest(image))) {
@@ -183,7 +220,7 @@ final class Gate {
     }
 
     private void pass(Image image) {
-        passed.complete(image.withTermAtLeast(highestTerm()));
+        passed.complete(image.takenBy(new Image.Seat(members, self), highestTerm()));
     }
 
     /** Why the answers so far are not enough to pass without a leader, or null if they are. */
@@ -197,8 +234,15 @@ final class Gate {
         if (!silent.isEmpty()) {
             return "an answer from " + String.join(" and ", silent) + ", or an operator's word that it is lost";
         }
+        Image.Tip best = counted.stream()
+                .map(member -> standingOf(member).tip())
+                .reduce(stored.tip(), BinaryOperator.maxBy(Comparator.naturalOrder()));
         List<Address> forgetful = counted.stream()
-                .filter(member -> standingOf(member).forgetful())
+                .filter(member -> {
+                    Standing standing = standingOf(member);
+                    return standing.forgetful()
+                            && (standing.had() == null || standing.had().compareTo(best) > 0);
+                })
                 .toList();
         if (stored.tip().index() == 0
                 && counted.stream().allMatch(member -> standingOf(member).tip().index() == 0)) {
@@ -209,7 +253,40 @@ final class Gate {
             return "the disks of " + forgetful + ", which are empty or damaged and may have held the only copies of"
                     + " some commands, or an operator's word that one is lost";
         }
-        return null;
+        return rivalry(answered()
+                .map(this::standingOf)
+                .filter(standing -> standing.tip().equals(best))
+                .toList());
+    }
+
+    /** Why the members that wrote the best log could still elect a leader beside those on this list, or null. */
+    private @Nullable String rivalry(List<Standing> best) {
+        String obstacle = null;
+        for (Standing standing : best) {
+            Image.Seat before = standing.seat();
+            if (before == null) {
+                obstacle = members.size() > standing.expected() / 2
+                        ? obstacle
+                        : "a list of members that names most of the cluster's " + standing.expected();
+            } else if (before.isAmong(members)) {
+                return null;
+            } else if (seatsTaken(before.members()) <= before.members().size() / 2) {
+                obstacle = "a list of members that keeps most of " + before.members();
+            }
+        }
+        return obstacle == null ? null : obstacle + "; its own is " + members;
+    }
+
+    /** How many of an earlier list now run with this one, at the same address or with the same disk. */
+    private long seatsTaken(List<Address> earlier) {
+        return answered()
+                .map(member -> {
+                    Image.Seat seat = standingOf(member).seat();
+                    return seat != null && seat.isAmong(earlier) ? seat.self() : member;
+                })
+                .filter(earlier::contains)
+                .distinct()
+                .count();
     }
 
     private boolean isBest(Image image) {

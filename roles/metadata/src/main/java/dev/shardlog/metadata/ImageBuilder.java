@@ -1,31 +1,47 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.StatePieces;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An {@link Image} that takes {@link Change}s, both as they are made and as they are read back. */
 final class ImageBuilder {
     private final List<Entry> entries;
+    private final Release release;
+    private StatePieces parts;
+    private Image.@Nullable Seat seat;
     private Snapshot snapshot;
     private int term;
 
-    ImageBuilder(Image start) {
+    ImageBuilder(Image start, Release release) {
+        this.release = release;
+        this.parts = new StatePieces(release);
+        this.seat = start.seat();
         this.entries = new ArrayList<>(start.entries());
         this.snapshot = start.snapshot();
         this.term = start.term();
     }
 
     Image image() {
-        return new Image(term, snapshot, List.copyOf(entries));
+        return new Image(term, seat, snapshot, List.copyOf(entries));
     }
 
     int term() {
         return term;
+    }
+
+    Image.Tip tip() {
+        return Image.tipOf(snapshot, entries);
+    }
+
+    List<Entry> entriesAfter(long index) {
+        return List.copyOf(entries.subList(countThrough(index), entries.size()));
     }
 
     /** Whether the log holds the last entry that this snapshot covers. */
@@ -42,12 +58,19 @@ final class ImageBuilder {
             case Change.Append(List<Entry> added) -> added.forEach(this::append);
             case Change.Truncate(long from) ->
                 entries.subList(countThrough(from - 1), entries.size()).clear();
-            case Change.Fold(long through) -> fold(replayThrough(through));
-            case Change.Install(Snapshot installed) -> {
-                snapshot = installed;
-                entries.clear();
+            case Change.Fold(long through) -> fold(snapshot.after(entries.subList(0, countThrough(through))));
+            case Change.Part(Patch piece) -> parts.add(piece);
+            case Change.Install(long index, int lastTerm, Sessions sessions) -> {
+                install(new Snapshot(index, lastTerm, new Ledger(parts.finish(), sessions)));
+                parts = new StatePieces(release);
             }
+            case Change.Sit(Image.Seat taken) -> seat = taken;
         }
+    }
+
+    void install(Snapshot installed) {
+        snapshot = installed;
+        entries.clear();
     }
 
     /** The same as {@link Change.Fold}, for a caller that has the resulting snapshot already. */
@@ -60,19 +83,11 @@ final class ImageBuilder {
         if (entry.index() != snapshot.index() + entries.size() + 1) {
             throw Failure.invalid("the metadata log has a gap before entry " + entry.index());
         }
-        entries.add(entry);
-    }
-
-    private Snapshot replayThrough(long index) {
-        Snapshot replayed = snapshot;
-        for (Entry entry : entries.subList(0, countThrough(index))) {
-            Command command = entry.command();
-            ClusterState state = command == null
-                    ? replayed.state()
-                    : Applied.of(replayed.state(), command).state();
-            replayed = new Snapshot(entry.index(), entry.term(), state);
+        Patch patch = entry.decision().patch();
+        if (patch != null) {
+            release.requireKnown(patch.format());
         }
-        return replayed;
+        entries.add(entry);
     }
 
     private int countThrough(long index) {

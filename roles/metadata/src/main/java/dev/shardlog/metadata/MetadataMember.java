@@ -2,18 +2,24 @@ package dev.shardlog.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.DifferenceReport;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
+import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.StatePieces;
+import dev.shardlog.cluster.Transfers;
 import dev.shardlog.metadata.Gate.HandOver;
 import dev.shardlog.metadata.Gate.Standing;
 import dev.shardlog.metadata.Gate.SurveyMember;
@@ -24,9 +30,11 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
-import dev.shardlog.runtime.Wire;
+import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +43,10 @@ import org.jspecify.annotations.Nullable;
 /** One member of the metadata store. It waits at its {@link Gate}, stores what it learned there, and then runs Raft. */
 public final class MetadataMember {
     /** The parts that exist once the gate is passed. */
-    private record Running(MemberStore store, Consensus consensus, FailureDetector detector) {}
+    private record Running(ScopedLoop loop, MemberStore store, Consensus consensus, FailureDetector detector) {}
+
+    private static final Duration SHORTEST_SCRUB_PAUSE = Duration.ofSeconds(5);
+    private static final long SCRUB_BYTES_PER_SECOND = 1 << 20;
 
     private final Loop loop;
     private final Network network;
@@ -44,6 +55,9 @@ public final class MetadataMember {
     private final List<Address> members;
     private final MetadataTuning tuning;
     private final Feed feed;
+    private final Transfers transfers;
+    private final Worker diskWorker;
+    private final DifferenceReport difference;
     private @Nullable Gate gate;
     private @Nullable Running running;
 
@@ -67,16 +81,10 @@ public final class MetadataMember {
         this.members = List.copyOf(members);
         this.tuning = tuning;
         this.feed = new Feed(loop, tuning.feedCommands());
-        Gate opened = new Gate(loop, network, self, this.members, read(disk));
-        this.gate = opened;
-        loop.when(
-                opened.passed()
-                        .thenCompose(image -> loop.worker("metadata-start").run(() -> {
-                            MemberStore.write(disk, image);
-                            return image;
-                        })),
-                this::run,
-                loop::fail);
+        this.transfers = new Transfers(loop, network);
+        this.diskWorker = loop.worker("metadata-disk");
+        this.difference = new DifferenceReport(loop);
+        openGate();
         serveMembers();
         serveNodes();
     }
@@ -101,7 +109,14 @@ public final class MetadataMember {
         String reason = gate != null
                 ? gate.waitingFor()
                 : running().consensus().knowsLeader() ? "" : "a leader, which needs a majority of " + members;
-        return new Condition(reason, Map.of());
+        List<String> problems = new ArrayList<>(difference.problems());
+        if (running != null && running.store().isDamaged()) {
+            problems.add("its file " + MemberStore.FILE + " is damaged, and is being written again");
+        }
+        return new Condition(
+                reason,
+                Map.of("mended_files", running == null ? 0 : running.store().mends()),
+                problems);
     }
 
     /** The state that this member has applied. */
@@ -114,24 +129,70 @@ public final class MetadataMember {
         return running != null && running.consensus().leads();
     }
 
-    private static StoreFormat.Contents read(Disk disk) {
+    private void openGate() {
         try {
-            return MemberStore.read(disk);
+            gate = new Gate(loop, network, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+        } catch (IOException fatal) {
+            throw new UncheckedIOException(fatal);
+        }
+        loop.when(
+                gate.passed()
+                        .thenCompose(image -> diskWorker.run(() -> {
+                            MemberStore.write(disk, image);
+                            return image;
+                        })),
+                this::run,
+                loop::fail);
+    }
+
+    private void run(Image image) {
+        try {
+            ScopedLoop scope = new ScopedLoop(loop);
+            MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
+            AwakeClock clock = new AwakeClock(scope);
+            Consensus consensus = new Consensus(
+                    scope,
+                    network,
+                    new Image.Seat(members, self),
+                    store,
+                    feed,
+                    transfers,
+                    clock,
+                    tuning,
+                    this::startAgain);
+            running = new Running(scope, store, consensus, new FailureDetector(scope, network, clock, consensus, feed));
+            gate = null;
+            scrubLater(running);
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
     }
 
-    private void run(Image image) {
-        try {
-            MemberStore store = new MemberStore(loop, disk, image, tuning.compactBytes());
-            AwakeClock clock = new AwakeClock(loop);
-            Consensus consensus = new Consensus(loop, network, self, members, store, feed, clock, tuning);
-            running = new Running(store, consensus, new FailureDetector(loop, network, clock, consensus, feed));
-            gate = null;
-        } catch (IOException fatal) {
-            throw new UncheckedIOException(fatal);
-        }
+    /** Checks the file, and then the state in memory, which is what would mend it. */
+    private void scrubLater(Running parts) {
+        Duration pause = SHORTEST_SCRUB_PAUSE.plusSeconds(parts.store().size() / SCRUB_BYTES_PER_SECOND);
+        parts.loop().schedule(pause, () -> {
+            CheckedState held = feed.ledger().checked();
+            loop.when(
+                    parts.store()
+                            .scrub()
+                            .thenCompose(done -> diskWorker.run(
+                                    () -> CheckedState.of(held.state()).checksum() == held.checksum())),
+                    sound -> parts.loop().execute(sound ? () -> scrubLater(parts) : this::startAgain),
+                    loop::fail);
+        });
+    }
+
+    /** A member whose state has proved wrong does what a restart would: it goes back through the gate. */
+    private void startAgain() {
+        Running parts = running();
+        difference.found(feed.state().version());
+        parts.loop().close();
+        parts.consensus().close();
+        parts.store().close();
+        running = null;
+        feed.install(Ledger.EMPTY);
+        openGate();
     }
 
     private void serveMembers() {
@@ -139,15 +200,25 @@ public final class MetadataMember {
             if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
                 throw Failure.invalid("it lists other members: " + members);
             }
-            Image image = image();
+            if (gate != null) {
+                return completedFuture(gate.standing());
+            }
+            MemberStore store = running().store();
             return completedFuture(
-                    gate != null ? gate.standing() : new Standing(image.term(), image.tip(), false, leads()));
+                    new Standing(store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
         });
         network.serve(
                 HandOver.class,
-                request -> request.barrier()
-                        ? leader().consensus().barrier().thenApply(committed -> image())
-                        : completedFuture(image()));
+                request -> (request.barrier() ? leader().consensus().barrier() : Done.now())
+                        .thenApply(committed -> transfers.offer(ImagePieces.of(image()))));
+        network.serve(LocateMember.class, request -> {
+            Member member =
+                    (gate != null ? gate.storedState() : feed.state()).members().get(request.name());
+            if (member == null || member.role() != Role.METADATA) {
+                throw new Failure(Failure.Kind.NOT_FOUND, "no metadata member '" + request.name() + "'");
+            }
+            return completedFuture(member.address());
+        });
         network.serve(
                 AskWaitingFor.class, request -> completedFuture(condition().waitingFor()));
         network.serve(DeclareMemberLost.class, request -> {
@@ -163,8 +234,8 @@ public final class MetadataMember {
         network.serve(
                 CommitCommand.class,
                 request -> leader().consensus()
-                        .commit(checked(request.command()))
-                        .thenApply(applied -> new Outcome(feed.since(request.since()), applied.refusal())));
+                        .commit(request.command(), request.stamp())
+                        .thenApply(refusal -> new Outcome(feed.since(request.since()), refusal.orElse(null))));
         network.serve(
                 SyncState.class, request -> leader().consensus().read().thenApply(read -> feed.since(request.since())));
         network.serve(NodeHeartbeat.class, beat -> {
@@ -184,18 +255,8 @@ public final class MetadataMember {
             if (feed.state().version() < request.atLeast()) {
                 throw Failure.retryable(self + " is behind");
             }
-            return completedFuture(feed.state());
+            return completedFuture(StatePieces.offer(transfers, feed.ledger().checked()));
         });
-    }
-
-    private static Command checked(Command command) {
-        int bytes = Wire.encode(command).length;
-        if (bytes > MetadataProtocol.MAX_COMMAND_BYTES) {
-            throw new Failure(
-                    Failure.Kind.TOO_LARGE,
-                    "a command of " + bytes + " bytes passes the limit of " + MetadataProtocol.MAX_COMMAND_BYTES);
-        }
-        return command;
     }
 
     private Image image() {

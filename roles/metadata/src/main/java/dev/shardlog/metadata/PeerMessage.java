@@ -1,7 +1,7 @@
 package dev.shardlog.metadata;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -38,9 +38,9 @@ sealed interface PeerMessage {
     @WireName("NotAppended")
     record NotAppended(int term, long expectedIndex, long round, long flow) implements Reply {}
 
-    /** Comes first without its state, which the follower then asks for. */
+    /** Comes first without a piece, and with one once the follower has asked. The follower fetches the rest. */
     @WireName("OfferSnapshot")
-    record OfferSnapshot(int term, Image.Tip tip, @Nullable ClusterState state, long round, long flow)
+    record OfferSnapshot(int term, Image.Tip tip, @Nullable Piece first, long round, long flow)
             implements PeerMessage {}
 
     @WireName("WantSnapshot")

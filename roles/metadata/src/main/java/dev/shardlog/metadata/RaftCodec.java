@@ -1,7 +1,6 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.metadata.Image.Tip;
@@ -33,6 +32,8 @@ import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Translates between MicroRaft's model and the records that are sent and stored. */
 final class RaftCodec {
@@ -44,11 +45,6 @@ final class RaftCodec {
         public Object getId() {
             return address;
         }
-    }
-
-    /** The operation that changes nothing: a new term's first entry, the gate's barrier, and a read. */
-    enum Nothing {
-        NOTHING
     }
 
     private final RaftModelFactory models = new DefaultRaftModelFactory();
@@ -63,8 +59,7 @@ final class RaftCodec {
     }
 
     static Entry entry(LogEntry entry) {
-        return new Entry(
-                entry.getIndex(), entry.getTerm(), entry.getOperation() instanceof Command command ? command : null);
+        return new Entry(entry.getIndex(), entry.getTerm(), (Decision) entry.getOperation());
     }
 
     /** The member counts as having voted for itself, since it cannot know how an earlier run voted in this term. */
@@ -84,12 +79,14 @@ final class RaftCodec {
                         .setIndex(snapshot.index())
                         .setTerm(snapshot.term())
                         .setGroupMembersView(group)
-                        .setSnapshotChunks(List.of(chunk(new Tip(snapshot.term(), snapshot.index()), snapshot.state())))
+                        .setSnapshotChunks(
+                                List.of(chunk(new Tip(snapshot.term(), snapshot.index()), snapshot.ledger())))
                         .build(),
                 logEntries(image.entries()));
     }
 
-    static PeerMessage encode(RaftMessage message) {
+    /** A snapshot is given to {@code offering}, which returns its first piece. */
+    static PeerMessage encode(RaftMessage message, Function<Snapshot, Piece> offering) {
         int term = message.getTerm();
         return switch (message) {
             case PreVoteRequest ask -> new AskPreVote(term, new Tip(ask.getLastLogTerm(), ask.getLastLogIndex()));
@@ -120,7 +117,9 @@ final class RaftCodec {
                         new Tip(offer.getSnapshotTerm(), offer.getSnapshotIndex()),
                         offer.getSnapshotChunk() == null
                                 ? null
-                                : (ClusterState) offer.getSnapshotChunk().getOperation(),
+                                : offering.apply(
+                                        new Snapshot(offer.getSnapshotIndex(), offer.getSnapshotTerm(), (Ledger)
+                                                offer.getSnapshotChunk().getOperation())),
                         offer.getQuerySequenceNumber(),
                         offer.getFlowControlSequenceNumber());
             case InstallSnapshotResponse want ->
@@ -133,7 +132,8 @@ final class RaftCodec {
         };
     }
 
-    RaftMessage decode(Address from, PeerMessage message) {
+    /** {@code offered} is what the pieces of an {@link OfferSnapshot} came to, and otherwise null. */
+    RaftMessage decode(Address from, PeerMessage message, @Nullable Ledger offered) {
         Peer sender = new Peer(from);
         return switch (message) {
             case AskPreVote ask ->
@@ -198,7 +198,7 @@ final class RaftCodec {
                         .setSnapshotTerm(offer.tip().term())
                         .setSnapshotIndex(offer.tip().index())
                         .setTotalSnapshotChunkCount(1)
-                        .setSnapshotChunk(offer.state() == null ? null : chunk(offer.tip(), offer.state()))
+                        .setSnapshotChunk(offered == null ? null : chunk(offer.tip(), offered))
                         .setSnapshottedMembers(List.of(sender))
                         .setGroupMembersView(group)
                         .setQuerySequenceNumber(offer.round())
@@ -220,16 +220,16 @@ final class RaftCodec {
                 .map(entry -> models.createLogEntryBuilder()
                         .setIndex(entry.index())
                         .setTerm(entry.term())
-                        .setOperation(entry.command() == null ? Nothing.NOTHING : entry.command())
+                        .setOperation(entry.decision())
                         .build())
                 .toList();
     }
 
-    private SnapshotChunk chunk(Tip tip, ClusterState state) {
+    private SnapshotChunk chunk(Tip tip, Ledger ledger) {
         return models.createSnapshotChunkBuilder()
                 .setIndex(tip.index())
                 .setTerm(tip.term())
-                .setOperation(state)
+                .setOperation(ledger)
                 .setSnapshotChunkCount(1)
                 .setGroupMembersView(group)
                 .build();

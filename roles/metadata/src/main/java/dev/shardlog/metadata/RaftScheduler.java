@@ -1,11 +1,9 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.runtime.Loop;
-import io.microraft.RaftNode;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.impl.task.RaftNodeStatusAwareTask;
-import io.microraft.model.message.RaftMessage;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -43,10 +41,10 @@ final class RaftScheduler implements RaftNodeExecutor {
         return fast.withZone(ZoneOffset.UTC);
     }
 
-    /** Has the node handle a message before this returns, rather than in its turn. */
-    void handleNow(RaftNode node, RaftMessage message) {
+    /** Has the node do what a call asks of it before this returns, rather than in its turn. */
+    void now(Runnable call) {
         runNextAtOnce = true;
-        node.handle(message);
+        call.run();
         runNextAtOnce = false;
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.metadata.Image.Snapshot;
 import dev.shardlog.runtime.Loop;
 import io.microraft.model.log.LogEntry;
@@ -38,7 +37,7 @@ final class RaftStorage implements RaftStore {
     /** A snapshot is one chunk. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        store.addSnapshot(new Snapshot(chunk.getIndex(), chunk.getTerm(), (ClusterState) chunk.getOperation()));
+        store.addSnapshot(new Snapshot(chunk.getIndex(), chunk.getTerm(), (Ledger) chunk.getOperation()));
     }
 
     @Override
@@ -68,11 +67,11 @@ final class RaftStorage implements RaftStore {
 
     @Override
     public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {
-        // The configuration names this member.
+        // The gate has stored it.
     }
 
     @Override
     public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
-        // The configuration names the members, and they never change.
+        // The gate has stored them, and they change only there.
     }
 }

@@ -2,10 +2,14 @@ package dev.shardlog.metadata;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.Transfers;
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.metadata.PeerMessage.OfferSnapshot;
 import dev.shardlog.metadata.PeerMessage.Reply;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -19,14 +23,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries MicroRaft's messages. A reply goes back as the answer to its request, so a vote or an acknowledgement meant
  * for one run of a member can never reach the next.
  */
 final class RaftTransport implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final Duration QUIET_AFTER_VOTING = Duration.ofMillis(300);
 
@@ -40,12 +48,26 @@ final class RaftTransport implements Transport {
     private final Address self;
     private final List<Address> members;
     private final RaftCodec codec;
+    private final Transfers transfers;
+    private final Release release;
+    private final GrowingTimeout pieceTimeout;
     private final Set<Address> receivingSnapshot = new HashSet<>();
     private final List<PeerMessage> replies = new ArrayList<>();
     private Consumer<RaftMessage> node = message -> {};
     private long quietUntilNs;
+    private boolean fetchingSnapshot;
 
-    RaftTransport(Loop loop, Network network, Address self, List<Address> members, RaftCodec codec) {
+    RaftTransport(
+            Loop loop,
+            Network network,
+            Address self,
+            List<Address> members,
+            RaftCodec codec,
+            Transfers transfers,
+            Release release) {
+        this.transfers = transfers;
+        this.release = release;
+        this.pieceTimeout = new GrowingTimeout(loop, TIMEOUT, Duration.ofMinutes(1));
         this.members = members;
         this.loop = loop;
         this.network = network;
@@ -62,10 +84,32 @@ final class RaftTransport implements Transport {
             if (!members.contains(call.from())) {
                 throw Failure.invalid(call.from() + " is not among the members " + members);
             }
-            replies.clear();
-            node.accept(codec.decode(call.from(), call.message()));
-            return completedFuture(new RaftAnswer(replies.isEmpty() ? null : replies.getFirst()));
+            return call.message() instanceof OfferSnapshot offer && offer.first() != null
+                    ? fetch(call.from(), offer.first()).thenApply(ledger -> deliver(call, ledger))
+                    : completedFuture(deliver(call, null));
         });
+    }
+
+    /** Takes no more messages, and no answers to earlier ones. */
+    void close() {
+        node = message -> {};
+    }
+
+    private RaftAnswer deliver(RaftCall call, @Nullable Ledger offered) {
+        replies.clear();
+        node.accept(codec.decode(call.from(), call.message(), offered));
+        return new RaftAnswer(replies.isEmpty() ? null : replies.getFirst());
+    }
+
+    /** It may outlast its call. The library then answers the leader's next offer with the news that it has caught up. */
+    private CompletableFuture<Ledger> fetch(Address leader, Piece first) {
+        if (fetchingSnapshot) {
+            throw Failure.retryable(self + " is fetching a snapshot already");
+        }
+        fetchingSnapshot = true;
+        return ImagePieces.fetch(Transfers.Source.at(network, leader, pieceTimeout), first, release)
+                .whenComplete((image, error) -> fetchingSnapshot = false)
+                .thenApply(image -> image.snapshot().ledger());
     }
 
     @Override
@@ -73,8 +117,16 @@ final class RaftTransport implements Transport {
         if (message instanceof InstallSnapshotRequest offer && !offer.isSenderLeader()) {
             return; // A deposed leader's snapshot would be acknowledged to its successor, which did not ask.
         }
+        Address to = (Address) target.getId();
+        // The library resends long before a large state has arrived.
+        if (message instanceof InstallSnapshotRequest offer
+                && offer.getSnapshotChunk() != null
+                && receivingSnapshot.contains(to)) {
+            return;
+        }
         try {
-            PeerMessage encoded = RaftCodec.encode(message);
+            PeerMessage encoded = RaftCodec.encode(
+                    message, snapshot -> transfers.offer(ImagePieces.of(new Image(0, snapshot, List.of()))));
             // The library lets a member stand for election just after it has voted, and depose its own candidate.
             if (encoded instanceof PeerMessage.Vote vote && vote.granted()) {
                 quietUntilNs = loop.nowNs() + QUIET_AFTER_VOTING.toNanos();
@@ -82,8 +134,10 @@ final class RaftTransport implements Transport {
             if (encoded instanceof Reply) {
                 replies.add(encoded);
             } else if (!(encoded instanceof PeerMessage.AskPreVote) || loop.nowNs() - quietUntilNs >= 0) {
-                call((Address) target.getId(), encoded);
+                call(to, encoded);
             }
+        } catch (Failure busy) {
+            LOG.debug("No snapshot is offered to {} for now", to, busy);
         } catch (RuntimeException | Error fatal) {
             loop.fail(fatal); // The library would log it and go on.
         }
@@ -95,20 +149,22 @@ final class RaftTransport implements Transport {
     }
 
     private void call(Address to, PeerMessage message) {
-        // The library resends long before a large state has arrived.
-        boolean bulky = message instanceof OfferSnapshot offer && offer.state() != null;
-        if (bulky && !receivingSnapshot.add(to)) {
-            return;
+        boolean bulky = message instanceof OfferSnapshot offer && offer.first() != null;
+        if (bulky) {
+            receivingSnapshot.add(to);
         }
         loop.when(
                 network.call(to, new RaftCall(self, message), TIMEOUT).whenComplete((answer, error) -> {
                     if (bulky) {
-                        receivingSnapshot.remove(to);
+                        // A follower that refuses is still busy with an earlier offer, and each one holds a transfer.
+                        loop.schedule(
+                                error == null ? Duration.ZERO : Duration.ofSeconds(1),
+                                () -> receivingSnapshot.remove(to));
                     }
                 }),
                 answer -> {
                     if (answer.reply() != null) {
-                        node.accept(codec.decode(to, answer.reply()));
+                        node.accept(codec.decode(to, answer.reply(), null));
                     }
                 },
                 lost -> {});

@@ -1,87 +1,172 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.Release;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Wire;
+import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a member's one file.
  *
  * <pre>
- * file    | magic 4 | version 4 | CRC32C of those 4 | frame | frame | ...
- * frame   | length 4 | CRC32C of the length 4 | CRC32C of the body 4 | body: CBOR of some changes |
+ * file    | magic 4 | version 4 | CRC32C of those 4 | mark | mark | frame | frame | ...
+ * mark    | durable length 8 | term 4 | last entry's term 4 | last entry's index 8 | CRC32C of those 4 |
+ * frame   | length 4 | CRC32C of the length and the frame's offset 4 | CRC32C of the body 4 | body: CBOR of changes |
  * </pre>
  *
- * The first frame holds a whole image, and is durable before the file has its name. Each later frame is one flush, so a
- * power loss can tear only the last, and the frames before any bad one are a state that the member once had.
+ * The first frames hold a whole image, and are durable before the file has its name. Each later frame is one flush, so a
+ * power loss can tear only the last. After each flush, the older mark is overwritten to say how much is durable now. A
+ * bad frame below a mark is therefore damage, and never taken for the end of the log.
  */
 final class StoreFormat {
-    private static final int MAGIC = 0x534c4d44; // "SLMD"
-    private static final int VERSION = 1;
-    private static final int HEADER_BYTES = 12;
+    static final int HEADER_BYTES = 12;
 
-    private record Body(List<Change> changes) {}
+    private static final int MAGIC = 0x534c4d44; // "SLMD"
+    private static final int VERSION = 2;
+    private static final int MARK_BYTES = 28;
+    static final int FIRST_FRAME_AT = HEADER_BYTES + 2 * MARK_BYTES;
+
+    /** What the file held when it was {@code length} bytes long, and durable. */
+    record Mark(long length, int term, Image.Tip tip) {
+        static long offsetOf(int slot) {
+            return HEADER_BYTES + (long) slot * MARK_BYTES;
+        }
+
+        byte[] encode() {
+            ByteBuffer out = ByteBuffer.allocate(MARK_BYTES).putLong(length).putInt(term);
+            out.putInt(tip.term()).putLong(tip.index());
+            return out.putInt(Bytes.crc32c(out.array(), 0, out.position())).array();
+        }
+
+        static Optional<Mark> decode(byte[] bytes) {
+            ByteBuffer in = ByteBuffer.wrap(bytes);
+            Mark mark = new Mark(in.getLong(), in.getInt(), new Image.Tip(in.getInt(), in.getLong()));
+            return Optional.of(mark).filter(read -> Arrays.equals(read.encode(), bytes));
+        }
+    }
 
     /**
      * What a file holds, up to its first bad frame.
      *
      * @param damaged whether more is wrong than a torn last frame
+     * @param whole what a damaged file would hold if it were sound, where that is known
      */
-    record Contents(Image image, boolean damaged) {}
+    record Contents(Image image, boolean damaged, @Nullable Mark whole) {
+        Contents(Image image, boolean damaged) {
+            this(image, damaged, null);
+        }
+    }
 
     private StoreFormat() {}
 
-    static byte[] file(Image image) {
-        byte[] frame = frame(List.of(
-                new Change.Term(image.term()),
-                new Change.Install(image.snapshot()),
-                new Change.Append(image.entries())));
-        ByteBuffer file =
-                ByteBuffer.allocate(HEADER_BYTES + frame.length).putInt(MAGIC).putInt(VERSION);
-        return file.putInt(Bytes.crc32c(file.array(), 0, 8)).put(frame).array();
+    /** Fills an empty file, and does not sync it. */
+    static void write(Disk.File file, Image image) throws IOException {
+        long size = FIRST_FRAME_AT;
+        for (Supplier<byte[]> piece : ImagePieces.of(image)) {
+            size = append(file, size, piece.get());
+        }
+        byte[] mark = new Mark(size, image.term(), image.tip()).encode();
+        file.write(
+                0,
+                ByteBuffer.allocate(FIRST_FRAME_AT)
+                        .put(header(VERSION))
+                        .put(mark)
+                        .put(mark)
+                        .flip());
     }
 
-    static byte[] frame(List<Change> changes) {
-        byte[] body = Wire.encode(new Body(changes));
-        ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length).putInt(body.length);
-        return frame.putInt(Bytes.crc32c(frame.array(), 0, 4))
+    /** Writes a frame at the end of a file of this size, and returns the new size. */
+    static long append(Disk.File file, long size, byte[] body) throws IOException {
+        ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .putInt(body.length)
+                .putInt(placeCrc(body.length, size))
                 .putInt(Bytes.crc32c(body, 0, body.length))
-                .put(body)
-                .array();
+                .put(body);
+        file.write(size, frame.flip());
+        return size + frame.capacity();
     }
 
     /** Throws an {@code INVALID} failure for a sound file that this version cannot read, which must not be replaced. */
-    static Contents read(byte[] file) {
-        if (file.length < HEADER_BYTES || Bytes.getInt(file, 8) != Bytes.crc32c(file, 0, 8)) {
+    static Contents read(SectorReader file, Release release) throws IOException {
+        byte[] header = file.read(0, HEADER_BYTES);
+        if (Arrays.equals(header, header(CommandLog.VERSION))) {
+            return CommandLog.read(file);
+        }
+        if (Bytes.getInt(header, 8) != Bytes.crc32c(header, 0, 8)) {
             return new Contents(Image.EMPTY, true);
         }
-        if (Bytes.getInt(file, 0) != MAGIC || Bytes.getInt(file, 4) != VERSION) {
-            throw Failure.invalid("the metadata file is not of format version " + VERSION);
+        if (!Arrays.equals(header, header(VERSION))) {
+            throw Failure.invalid("the metadata file is not of format version " + VERSION + " or earlier");
         }
-        ImageBuilder image = new ImageBuilder(Image.EMPTY);
-        int at = HEADER_BYTES;
-        while (isFrame(file, at)) {
-            int length = Bytes.getInt(file, at);
-            ((Body) Wire.decode(file, at + HEADER_BYTES, length, Body.class))
-                    .changes()
-                    .forEach(image::apply);
-            at += HEADER_BYTES + length;
+        Mark mark = newestMark(file).orElse(null);
+        ImageBuilder image = new ImageBuilder(Image.EMPTY, release);
+        long end;
+        try {
+            end = walk(file, file.size(), body -> ImagePieces.decode(body).forEach(image::apply));
+        } catch (Failure failure) {
+            if (!failure.isTransient()) {
+                throw failure;
+            }
+            end = 0; // The snapshot was wrong before it was written.
         }
-        boolean damaged = at == HEADER_BYTES || IntStream.range(at, file.length).anyMatch(next -> isFrame(file, next));
-        return new Contents(image.image(), damaged);
+        if (mark != null && end >= mark.length() && (end == file.size() || !file.metUnreadable())) {
+            return new Contents(image.image(), false);
+        }
+        return new Contents(image.image(), true, mark != null && mark.length() == file.size() ? mark : null);
     }
 
-    private static boolean isFrame(byte[] file, int at) {
-        if (file.length - at < HEADER_BYTES) {
-            return false;
+    /** Whether the first {@code size} bytes of a file that is in use would read back. */
+    static boolean isSound(SectorReader file, long size) throws IOException {
+        return Arrays.equals(file.read(0, HEADER_BYTES), header(VERSION))
+                && newestMark(file).isPresent()
+                && walk(file, Math.min(size, file.size()), body -> {}) == size;
+    }
+
+    static byte[] header(int version) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(version);
+        return header.putInt(Bytes.crc32c(header.array(), 0, 8)).array();
+    }
+
+    private static Optional<Mark> newestMark(SectorReader file) throws IOException {
+        return Stream.of(file.read(Mark.offsetOf(0), MARK_BYTES), file.read(Mark.offsetOf(1), MARK_BYTES))
+                .flatMap(bytes -> Mark.decode(bytes).stream())
+                .max(Comparator.comparingLong(Mark::length));
+    }
+
+    /** Returns where the sound frames end. */
+    private static long walk(SectorReader file, long limit, Consumer<byte[]> bodies) throws IOException {
+        long at = FIRST_FRAME_AT;
+        while (at < limit) {
+            byte[] header = file.read(at, HEADER_BYTES);
+            int length = Bytes.getInt(header, 0);
+            if (length <= 0 || length > limit - at - HEADER_BYTES || Bytes.getInt(header, 4) != placeCrc(length, at)) {
+                break;
+            }
+            byte[] body = file.read(at + HEADER_BYTES, length);
+            if (Bytes.getInt(header, 8) != Bytes.crc32c(body, 0, length)) {
+                break;
+            }
+            bodies.accept(body);
+            at += HEADER_BYTES + length;
         }
-        int length = Bytes.getInt(file, at);
-        return length > 0
-                && length <= file.length - at - HEADER_BYTES
-                && Bytes.getInt(file, at + 4) == Bytes.crc32c(file, at, 4)
-                && Bytes.getInt(file, at + 8) == Bytes.crc32c(file, at + HEADER_BYTES, length);
+        return at;
+    }
+
+    /** A frame that has landed in the wrong place fails this. */
+    private static int placeCrc(int length, long offset) {
+        byte[] place = ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(length)
+                .putLong(offset)
+                .array();
+        return Bytes.crc32c(place, 0, place.length);
     }
 }

@@ -7,7 +7,9 @@
  * {@code StoreFormat}.
  *
  * <p>{@code Consensus} and the {@code Raft*} classes are all that know the library. They give it the node's loop, clock,
- * network and disk, so it runs in the simulator too. Committed commands go to the {@code Feed}, which applies them and
- * ships them to the other nodes. On the leader, the {@code FailureDetector} turns heartbeats into verdicts.
+ * network and disk, so it runs in the simulator too. On the leader the {@code Decider} turns each command into a
+ * {@code Decision}, at most once by the {@code Sessions}. Committed ones go to the {@code Feed}, which applies their
+ * patches and ships them to the other nodes.
+ * On the leader, the {@code FailureDetector} turns heartbeats into verdicts.
  */
 package dev.shardlog.metadata;

@@ -49,7 +49,7 @@ final class FeedTreeTest {
         public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
             return network.call(to, request, timeout, parts).thenApply(answer -> {
                 if ((answer instanceof Outcome outcome ? outcome.delta() : answer) instanceof Delta delta) {
-                    commandsSentBy.merge(to.host(), delta.commands().size(), Integer::sum);
+                    commandsSentBy.merge(to.host(), delta.patches().size(), Integer::sum);
                 }
                 return answer;
             });

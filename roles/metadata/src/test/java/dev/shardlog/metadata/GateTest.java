@@ -204,7 +204,7 @@ final class GateTest {
     void aSwitchOrderSurvivesPowerLossEverywhereAndOneLostDisk(int wiped) {
         Rig rig = Rig.running(9, 3);
         MetadataClient client = rig.client();
-        rig.world.await(client.commit(new OrderCommand.Switch(7, 0, "objects", List.of(0, 1, 2, 3))));
+        rig.world.await(client.commit(new OrderCommand.Switch(0, "objects", List.of(0, 1, 2, 3))));
         Wires.Rule behind = rig.world.wires().isolate("m" + rig.follower(1));
         ClusterState acknowledged = rig.world.await(client.commit(new OrderCommand.Clear(1, List.of(0, 1))));
         rig.all().forEach(rig::losePower);

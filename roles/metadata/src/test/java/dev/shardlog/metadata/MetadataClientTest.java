@@ -79,7 +79,9 @@ final class MetadataClientTest {
     void aSyncNeverJoinsARoundThatBeganBeforeIt() {
         wires.drop(message -> message.request() instanceof FollowCommands);
         rig.write(client, 0, 1);
-        Wires.Rule held = wires.hold(message -> message.request() instanceof SyncState && message.answer());
+        Wires.Rule held = wires.hold(message -> message.request() instanceof SyncState
+                && message.answer()
+                && message.to().equals("node"));
         CompletableFuture<ClusterState> early = client.sync();
         rig.world.runUntil(Duration.ofSeconds(1), "the first answer", () -> held.hits() == 1);
         rig.write(rig.client(), 1, 2);
@@ -182,7 +184,7 @@ final class MetadataClientTest {
     }
 
     @Test
-    void aCommandThatThrowsIsRefusedByEveryMember() {
+    void aCommandThatThrowsIsRefused() {
         wires.skipEncoding();
         Command broken = new ConsumerCommand.Pass("reader", 2, new HashMap<>() {
             @Override
@@ -216,8 +218,13 @@ final class MetadataClientTest {
         List<Throwable> fatal = new ArrayList<>();
         int follower = rig.follower(1);
         rig.nodes[follower].onFatal(fatal::add);
-        PeerMessage gap =
-                new PeerMessage.AppendEntries(2, new Image.Tip(2, 2), List.of(new Image.Entry(9, 2, null)), 0, 0, 0);
+        rig.runMillis(500); // The follower catches up.
+        Image.Tip tip = rig.world
+                .await(node.network()
+                        .call(rig.addresses.get(follower), new Gate.SurveyMember(rig.addresses), Duration.ofSeconds(1)))
+                .tip();
+        PeerMessage gap = new PeerMessage.AppendEntries(
+                tip.term(), tip, List.of(new Image.Entry(9, tip.term(), Decision.NOTHING)), 0, 0, 0);
         node.detach(node.network()
                 .call(
                         rig.addresses.get(follower),
@@ -247,12 +254,10 @@ final class MetadataClientTest {
         Wires.Rule lost = wires.drop(message -> message.request() instanceof CommitCommand && message.answer());
         CompletableFuture<ClusterState> linked = client.commit(
                 new ChainCommand.Extend(List.of(new Link(null, new Segment.End(0, 0, 0), first)), List.of()));
-        rig.world.runUntil(
-                Duration.ofSeconds(2),
-                "a resend to be applied",
-                () -> client.state().version() == 3);
+        rig.world.runUntil(Duration.ofSeconds(2), "a resend to be answered", () -> lost.hits() >= 6);
         lost.lift();
         assertThat(rig.world.await(linked).shard(0).chain().segments()).containsExactly(first);
+        assertThat(rig.world.await(client.sync()).version()).isEqualTo(2);
     }
 
     @Test
@@ -260,10 +265,10 @@ final class MetadataClientTest {
     void anOrderThatWakesAfterTheOperatorBackedOutIsRefused() {
         Wires.Rule asleep =
                 wires.hold(message -> message.from().equals("node") && message.request() instanceof CommitCommand);
-        assertThatThrownBy(() -> rig.world.await(client.commit(new OrderCommand.Switch(1, 0, "objects", List.of(0)))))
+        assertThatThrownBy(() -> rig.world.await(client.commit(new OrderCommand.Switch(0, "objects", List.of(0)))))
                 .hasMessageContaining("did not answer");
         ClusterState backedOut =
-                rig.world.await(rig.client().commit(new OrderCommand.Switch(2, 0, "brokers", List.of(0))));
+                rig.world.await(rig.client().commit(new OrderCommand.Switch(0, "brokers", List.of(0))));
 
         assertThat(asleep.hits()).isGreaterThanOrEqualTo(3);
         asleep.lift();

@@ -3,13 +3,19 @@ package dev.shardlog.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Patch;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.metadata.Image.Entry;
 import dev.shardlog.metadata.StoreFormat.Contents;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
-import java.io.ByteArrayOutputStream;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,105 +26,154 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class StoreFormatTest {
-    /** A file of random changes, with the image and the file's length after each frame. */
-    private record History(byte[] file, List<Image> images, List<Integer> ends) {
-        static History draw(RandomGenerator random) {
-            ImageBuilder builder = new ImageBuilder(Image.created(Rig.CREATE));
-            ByteArrayOutputStream file = new ByteArrayOutputStream();
-            file.writeBytes(StoreFormat.file(builder.image()));
-            List<Image> images = new ArrayList<>(List.of(builder.image()));
-            List<Integer> ends = new ArrayList<>(List.of(file.size()));
-            for (int frames = random.nextInt(1, 20); frames > 0; frames--) {
-                Change change = drawChange(random, builder.image());
-                builder.apply(change);
-                file.writeBytes(StoreFormat.frame(List.of(change)));
-                images.add(builder.image());
-                ends.add(file.size());
+    /** A file of random changes, with its image and its bytes after each flush. */
+    private record History(List<byte[]> files, List<Image> images) {
+        static History draw(RandomGenerator random) throws IOException {
+            SimNode node = new World(1).start("m");
+            Image first = Image.created(Rig.CREATE);
+            MemberStore.write(node.disk(), first);
+            MemberStore store = new MemberStore(node, node.disk(), node.worker("disk"), first, MetadataTuning.DEFAULT);
+            History history = new History(new ArrayList<>(), new ArrayList<>());
+            for (int flushes = random.nextInt(2, 20); flushes > 0; flushes--) {
+                history.files.add(node.disk().peek(MemberStore.FILE));
+                history.images.add(store.image());
+                store.add(drawChange(random, store.image()));
+                store.flush();
             }
-            return new History(file.toByteArray(), images, ends);
+            return history;
         }
 
         private static Change drawChange(RandomGenerator random, Image image) {
             long last = image.tip().index();
+            CheckedState latest =
+                    image.snapshot().after(image.entries()).ledger().checked();
+            Patch patch = Patch.between(latest, latest.state().apply(new MemberCommand.Fence(random.nextLong())))
+                    .patch();
             return switch (random.nextInt(8)) {
                 case 0 -> new Change.Term(image.term() + 1);
                 case 1 -> new Change.Truncate(Math.max(2, last - random.nextInt(3)));
                 case 2 -> new Change.Fold(last - random.nextInt(3));
-                case 3 ->
-                    new Change.Install(new Image.Snapshot(
-                            last + (1L << 32), image.term(), ClusterState.UNCREATED.apply(Rig.CREATE)));
                 default ->
                     new Change.Append(List.of(new Entry(
                             last + 1,
                             image.term(),
-                            random.nextBoolean() ? null : new MemberCommand.Fence(random.nextLong()))));
+                            random.nextBoolean() ? Decision.NOTHING : new Decision(patch, null))));
             };
         }
 
-        int framesWithin(int bytes) {
-            return (int) ends.stream().filter(end -> end <= bytes).count();
+        byte[] file() {
+            return files.getLast();
         }
 
-        Image imageAfter(int frames) {
-            return frames == 0 ? Image.EMPTY : images.get(frames - 1);
+        /** Checks that damage from this byte on is reported, and leaves what came before. */
+        void assertDamagedFrom(int at, Contents read) {
+            assertThat(read.damaged()).isTrue();
+            int sound = (int) files.stream().filter(file -> file.length <= at).count();
+            if (sound > 0) {
+                assertThat(read.image()).isEqualTo(images.get(sound - 1));
+            } else {
+                assertThat(read.image().entries()).isEmpty();
+            }
         }
+    }
+
+    private static SimDisk diskWith(byte[] file) throws IOException {
+        SimDisk disk = new SimDisk(new SplittableRandom(1));
+        disk.replace(MemberStore.FILE, file);
+        return disk;
+    }
+
+    private static Contents read(byte[] file) throws IOException {
+        return MemberStore.read(diskWith(file), Release.CURRENT);
     }
 
     @Property(tries = 300, seed = "1")
-    void aFileReadsBackAsItsLastImage(@ForAll long seed) {
+    void aFileReadsBackAsItsLastImage(@ForAll long seed) throws IOException {
         History history = History.draw(new SplittableRandom(seed));
         Contents whole = new Contents(history.images().getLast(), false);
-        assertThat(StoreFormat.read(history.file())).isEqualTo(whole);
-        assertThat(StoreFormat.read(StoreFormat.file(whole.image()))).isEqualTo(whole);
+        assertThat(read(history.file())).isEqualTo(whole);
+        SimDisk rewritten = diskWith(history.file());
+        MemberStore.write(rewritten, whole.image());
+        assertThat(MemberStore.read(rewritten, Release.CURRENT)).isEqualTo(whole);
     }
 
     @Property(tries = 300, seed = "2")
-    void aTornTailLosesOnlyItself(@ForAll long seed, @ForAll boolean zeroFilled) {
+    void aTornFlushLosesOnlyItself(@ForAll long seed, @ForAll boolean zeroFilled) throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
         History history = History.draw(random);
-        int kept = random.nextInt(history.file().length);
+        int before = history.files().size() - 2;
+        byte[] synced = history.files().get(before);
+        int kept = random.nextInt(synced.length, history.file().length);
         byte[] torn = Arrays.copyOf(Arrays.copyOf(history.file(), kept), zeroFilled ? history.file().length : kept);
-        int frames = history.framesWithin(kept);
-        assertThat(StoreFormat.read(torn)).isEqualTo(new Contents(history.imageAfter(frames), frames == 0));
+        System.arraycopy(synced, 0, torn, 0, synced.length);
+        assertThat(read(torn)).isEqualTo(new Contents(history.images().get(before), false));
+    }
+
+    @Property(tries = 300, seed = "5")
+    void aFileThatWasCutShortIsDamaged(@ForAll long seed, @ForAll boolean atAFrame) throws IOException {
+        RandomGenerator random = new SplittableRandom(seed);
+        History history = History.draw(random);
+        int kept = atAFrame
+                ? history.files().get(random.nextInt(history.files().size() - 1)).length
+                : random.nextInt(history.file().length);
+        history.assertDamagedFrom(kept, read(Arrays.copyOf(history.file(), kept)));
     }
 
     @Property(tries = 500, seed = "3")
     @net.jqwik.api.Tag("trap-36")
-    void aFlippedBitLeavesAnEarlierImageAndIsReportedUnlessItCouldBeATear(@ForAll long seed) {
+    void aFlippedBitIsReportedInTheLastFrameToo(@ForAll long seed) throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
         History history = History.draw(random);
         int at = random.nextInt(history.file().length);
         history.file()[at] ^= (byte) (1 << random.nextInt(8));
-        int frames = history.framesWithin(at);
-        assertThat(StoreFormat.read(history.file()))
-                .isEqualTo(new Contents(
-                        history.imageAfter(frames), frames < history.ends().size() - 1));
+        if (at >= StoreFormat.HEADER_BYTES && at < StoreFormat.FIRST_FRAME_AT) {
+            assertThat(read(history.file()))
+                    .as("one mark is enough")
+                    .isEqualTo(new Contents(history.images().getLast(), false));
+        } else {
+            history.assertDamagedFrom(at, read(history.file()));
+        }
+    }
+
+    @Property(tries = 100, seed = "6")
+    void anUnreadableSectorIsDamage(@ForAll long seed) throws IOException {
+        RandomGenerator random = new SplittableRandom(seed);
+        History history = History.draw(random);
+        SimDisk disk = diskWith(history.file());
+        int at = random.nextInt(history.file().length);
+        disk.makeUnreadable(MemberStore.FILE, at);
+        history.assertDamagedFrom(at - at % Disk.SECTOR_BYTES, MemberStore.read(disk, Release.CURRENT));
     }
 
     @Property(tries = 2000, seed = "4")
-    void nonsenseUnderASoundChecksumIsReadOrRefused(@ForAll long seed) {
+    void nonsenseUnderASoundChecksumIsReadOrRefused(@ForAll long seed) throws IOException {
         RandomGenerator random = new SplittableRandom(seed);
         History history = History.draw(random);
         byte[] file = history.file();
-        int frame = random.nextInt(history.ends().size());
-        int body = 12 + (frame == 0 ? 12 : history.ends().get(frame - 1));
-        int end = history.ends().get(frame);
-        for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
-            file[random.nextInt(body, end)] = (byte) random.nextInt();
+        List<Integer> frames = new ArrayList<>();
+        for (int at = StoreFormat.FIRST_FRAME_AT; at < file.length; at += 12 + Bytes.getInt(file, at)) {
+            frames.add(at);
         }
-        Bytes.putInt(file, body - 4, Bytes.crc32c(file, body, end - body));
+        int body = 12 + frames.get(random.nextInt(frames.size()));
+        int length = Bytes.getInt(file, body - 12);
+        for (int changes = random.nextInt(1, 4); changes > 0; changes--) {
+            file[body + random.nextInt(length)] = (byte) random.nextInt();
+        }
+        Bytes.putInt(file, body - 4, Bytes.crc32c(file, body, length));
         try {
-            assertThat(StoreFormat.read(file).damaged()).isFalse();
+            Contents read = read(file);
+            assertThat(read.damaged())
+                    .as("only a snapshot has a second checksum")
+                    .isIn(false, read.image().entries().isEmpty());
         } catch (Failure refusal) {
             assertThat(refusal.kind()).isEqualTo(Failure.Kind.INVALID);
+        } catch (IllegalStateException refusal) {
+            assertThat(refusal).hasMessageContaining("this cluster is at format");
         }
     }
 
     @Test
     void aLaterFormatIsRefusedAndNotTakenForDamage() {
-        byte[] file = StoreFormat.file(Image.EMPTY);
-        Bytes.putInt(file, 4, 2);
-        Bytes.putInt(file, 8, Bytes.crc32c(file, 0, 8));
-        assertThatThrownBy(() -> StoreFormat.read(file)).hasMessageContaining("format version 1");
+        assertThatThrownBy(() -> read(StoreFormat.header(3))).hasMessageContaining("format version 2");
     }
 }

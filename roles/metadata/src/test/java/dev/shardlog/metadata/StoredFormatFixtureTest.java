@@ -11,7 +11,6 @@ import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -23,14 +22,9 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Address;
-import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.SimDisk;
-import dev.shardlog.testkit.SimNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -73,7 +67,7 @@ final class StoredFormatFixtureTest {
             new CopyCommand.EndDrain("west", new BackendSpec.Drain("east", 100, 14)),
             new CopyCommand.StartDrain("east", "objects", 200),
             new MemberCommand.Dismiss("b2"),
-            new OrderCommand.Switch(3, 0, "objects", List.of(0, 1)),
+            new OrderCommand.Switch(0, "objects", List.of(0, 1)),
             new OrderCommand.Clear(1, List.of(0)),
             new OrderCommand.Exclude("brokers", true),
             new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(1, 1, "w1"))),
@@ -110,7 +104,7 @@ final class StoredFormatFixtureTest {
                 .ignoringFields("expected")
                 .isEqualTo(Rig.CREATE.settings());
         assertThat(state.settings().expected()).isEqualTo(Map.of("w1", Role.WRITER, "b1", Role.BROKER));
-        assertThat(state.order()).isEqualTo(new ClusterState.Order(1, 3));
+        assertThat(state.order()).isEqualTo(new ClusterState.Order(1));
         assertThat(state.members().values())
                 .containsExactly(
                         member("b1", Role.BROKER, "east"),
@@ -142,31 +136,5 @@ final class StoredFormatFixtureTest {
         assertThat(state.needed(0)).isEqualTo(FAR);
         assertThat(state.fences()).containsExactly(9L);
         assertThat(state.values()).containsOnlyKeys("l");
-    }
-
-    /** Writes the fixtures of a new format into the given folder. */
-    public static void main(String[] arguments) throws IOException {
-        Rig rig = new Rig(1, 1);
-        SimNode node = rig.world.start("m0");
-        MetadataMember.create(node.disk(), Rig.CREATE);
-        new MetadataMember(node, node.network(), node.disk(), node.address(), rig.addresses, MetadataTuning.DEFAULT);
-        MetadataClient client = rig.client();
-        HISTORY.forEach(command -> rig.world.await(client.commit(command)));
-        save(node.disk(), Path.of(arguments[0], "format-1.commands.log"));
-
-        node.kill();
-        rig.start(0, node.disk());
-        for (int padding = 0; padding < PADDING; padding++) {
-            rig.world.await(client.commit(new MemberCommand.Fence(9)));
-        }
-        save(node.disk(), Path.of(arguments[0], "format-1.snapshot.log"));
-    }
-
-    private static void save(Disk disk, Path fixture) throws IOException {
-        try (Disk.File file = disk.open(MemberStore.FILE)) {
-            ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-            file.read(0, bytes);
-            Files.write(fixture, bytes.array());
-        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.List;
@@ -15,21 +16,16 @@ public final class StoppedMembers {
         Image best = Image.EMPTY;
         int term = 0;
         for (Disk disk : disks) {
-            Image image = MemberStore.read(disk).image();
+            Image image = MemberStore.read(disk, Release.CURRENT).image();
             best = image.tip().compareTo(best.tip()) > 0 ? image : best;
             term = Math.max(term, image.term());
         }
-        ClusterState state = best.snapshot().state();
-        for (Image.Entry entry : best.entries()) {
-            state = entry.command() == null
-                    ? state
-                    : Applied.of(state, entry.command()).state();
-        }
+        ClusterState state = change.apply(best.latest());
         Image.Snapshot changed =
-                new Image.Snapshot(best.tip().index(), best.tip().term(), change.apply(state));
+                new Image.Snapshot(best.tip().index(), best.tip().term(), state);
         for (Disk disk : disks) {
             MemberStore.write(disk, new Image(term, changed, List.of()));
         }
-        return changed.state();
+        return state;
     }
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,7 +19,6 @@ import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes orders to move shards. It only stores them; the coordinator and the writers do the rest. */
@@ -95,9 +93,7 @@ public final class SwitchEndpoint {
                 : state.shardNumbers();
         Pacing pacing =
                 body.has("pace") ? pacing(body.object("pace"), state.shards().size()) : Pacing.AT_ONCE;
-        // The id comes from the content, so that a resend through another node is recognised.
-        long id = UUID.nameUUIDFromBytes((to + shards + pacing).getBytes(UTF_8)).getLeastSignificantBits();
-        return new OrderCommand.Switch(id, version, to, shards, pacing);
+        return new OrderCommand.Switch(version, to, shards, pacing);
     }
 
     private static Pacing pacing(JsonBody pace, int shards) {

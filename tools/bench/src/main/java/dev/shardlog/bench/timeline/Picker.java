@@ -7,8 +7,12 @@ import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Pick;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.StatePieces;
+import dev.shardlog.cluster.Transfers;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,11 +96,10 @@ final class Picker {
     }
 
     private Set<String> serving(int number) throws InterruptedException {
-        Shard shard = Calls.await(nodes.control()
-                        .ask(
-                                leader().addresses().getFirst(),
-                                new MetadataProtocol.FetchState(0),
-                                ASK_LIMIT.multipliedBy(4)))
+        Address leader = leader().addresses().getFirst();
+        Transfers.Source source = request -> nodes.control().ask(leader, request, ASK_LIMIT.multipliedBy(4));
+        Shard shard = Calls.await(StatePieces.fetch(source, 0, Release.CURRENT))
+                .state()
                 .shard(number);
         Set<String> names = new HashSet<>(shard.replicas());
         names.add(shard.owner());

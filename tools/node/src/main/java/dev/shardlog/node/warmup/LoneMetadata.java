@@ -2,10 +2,11 @@ package dev.shardlog.node.warmup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
+import dev.shardlog.cluster.Patch;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -19,9 +20,9 @@ import java.util.TreeMap;
 final class LoneMetadata {
     private static final Duration FEED_PERIOD = Duration.ofMillis(20);
 
-    private final List<Command> log = new ArrayList<>();
+    private final List<Patch> log = new ArrayList<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
-    private ClusterState state = ClusterState.UNCREATED;
+    private CheckedState state = CheckedState.UNCREATED;
 
     LoneMetadata(Loop loop, Network network) {
         network.serve(MetadataProtocol.CommitCommand.class, commit -> {
@@ -37,12 +38,12 @@ final class LoneMetadata {
             return completedFuture(since(beat.since()));
         });
         network.serve(MetadataProtocol.ListConditions.class, list -> completedFuture(conditions));
-        network.serve(MetadataProtocol.FetchState.class, fetch -> completedFuture(state));
     }
 
     void commit(Command command) {
-        state = state.apply(command);
-        log.add(command);
+        Patch.Step step = Patch.between(state, state.state().apply(command));
+        state = step.after();
+        log.add(step.patch());
     }
 
     private Delta since(long version) {

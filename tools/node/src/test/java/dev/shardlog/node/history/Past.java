@@ -79,6 +79,7 @@ record Past(int shards, int segments, int fileBytes) {
                 .toList();
         return new ClusterState(
                 old.version(),
+                old.format(),
                 old.settings(),
                 old.backends(),
                 old.members(),

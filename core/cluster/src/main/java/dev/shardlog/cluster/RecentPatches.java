@@ -8,33 +8,38 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The latest commands that a metadata member or a relay has applied, and the nodes that wait for more. */
-public final class RecentCommands {
+/** The latest patches that a metadata member or a relay has applied, and the nodes that wait for more. */
+public final class RecentPatches {
     private static final int MAX_POLLS = 10_000;
+    private static final int MAX_BYTES = 16 << 20;
 
     private final int capacity;
-    private final ArrayDeque<Command> recent = new ArrayDeque<>();
+    private final NavigableMap<Long, Patch> recent = new TreeMap<>();
     private final Trigger wake;
     private long version;
+    private long bytes;
     private CompletableFuture<Done> woken = new CompletableFuture<>();
     private int polls;
 
-    public RecentCommands(Loop loop, int capacity) {
+    public RecentPatches(Loop loop, int capacity) {
         this.capacity = capacity;
         this.wake = new Trigger(loop, Duration.ofMillis(1), this::answerPolls);
         loop.every(MetadataProtocol.POLL_HOLD, wake::request);
     }
 
-    /** Adds the command that made the next version. */
-    public void add(Command command) {
-        version++;
-        recent.addLast(command);
-        if (recent.size() > capacity) {
-            recent.removeFirst();
+    /** Adds the patch that made the next version. */
+    public void add(Patch patch) {
+        version = patch.version();
+        recent.put(version, patch);
+        bytes += patch.rows().length;
+        while (recent.size() > capacity || bytes > MAX_BYTES) {
+            bytes -= recent.pollFirstEntry().getValue().rows().length;
         }
         wake.request();
     }
@@ -43,15 +48,23 @@ public final class RecentCommands {
     public void skipTo(long whole) {
         version = whole;
         recent.clear();
+        bytes = 0;
         wake.request();
     }
 
     public Delta since(long known) {
-        long lacking = version - known;
-        List<Command> commands = lacking <= 0 || lacking > recent.size()
-                ? List.of()
-                : recent.reversed().stream().limit(lacking).toList().reversed();
-        return new Delta(version, commands);
+        List<Patch> patches = new ArrayList<>();
+        if (known < version && recent.containsKey(known + 1)) {
+            long size = 0;
+            for (Patch patch : recent.tailMap(known, false).values()) {
+                size += patch.rows().length;
+                if (size > Transfers.PIECE_BYTES && !patches.isEmpty()) {
+                    break;
+                }
+                patches.add(patch);
+            }
+        }
+        return new Delta(version, patches);
     }
 
     /** Answers when there is something after {@code known}, and in any case within the hold time. */

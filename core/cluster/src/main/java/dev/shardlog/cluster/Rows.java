@@ -1,0 +1,168 @@
+package dev.shardlog.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ChainPatch;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a {@link ClusterState} that differ from those of an earlier one. A null part has not changed. Rows are
+ * stored, so their names and fields are a file format.
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Rows(
+        @Nullable Settings settings,
+        ClusterState.@Nullable Order order,
+        @Nullable List<Plan> plans,
+        @Nullable List<HistoryEvent> history,
+        @Nullable Table<String, BackendSpec> backends,
+        @Nullable Table<String, Member> members,
+        @Nullable Table<String, Subscription> consumers,
+        @Nullable Table<String, Stored> values,
+        @Nullable Table<Long, Boolean> fences,
+        @Nullable List<ShardRow> shards) {
+    /** The changes to one map. */
+    record Table<K extends Comparable<K>, V>(Map<K, V> written, List<K> removed) {
+        @SuppressWarnings("ReferenceEquality") // States share what has not changed.
+        static <K extends Comparable<K>, V> @Nullable Table<K, V> between(Map<K, V> before, Map<K, V> after) {
+            if (before == after) {
+                return null;
+            }
+            Map<K, V> written = new TreeMap<>();
+            after.forEach((key, value) -> {
+                if (!value.equals(before.get(key))) {
+                    written.put(key, value);
+                }
+            });
+            return new Table<>(
+                    written,
+                    before.keySet().stream()
+                            .filter(key -> !after.containsKey(key))
+                            .toList());
+        }
+
+        NavigableMap<K, V> applyTo(NavigableMap<K, V> before, String name, Checksum checksum) {
+            NavigableMap<K, V> after = new TreeMap<>(before);
+            removed.forEach(key -> checksum.replace(name, key, after.remove(key), null));
+            written.forEach((key, value) -> checksum.replace(name, key, after.put(key, value), value));
+            return Collections.unmodifiableNavigableMap(after);
+        }
+    }
+
+    /** A shard whose chain is that of a {@link ChainPatch}. */
+    record ShardRow(Shard shard, int dropped) {}
+
+    static Rows between(ClusterState before, ClusterState after) {
+        return new Rows(
+                ifChanged(before.settings(), after.settings()),
+                ifChanged(before.order(), after.order()),
+                ifChanged(before.plans(), after.plans()),
+                ifChanged(before.history(), after.history()),
+                Table.between(before.backends(), after.backends()),
+                Table.between(before.members(), after.members()),
+                Table.between(before.consumers(), after.consumers()),
+                Table.between(before.values(), after.values()),
+                before.fences().equals(after.fences())
+                        ? null
+                        : Table.between(asMap(before.fences()), asMap(after.fences())),
+                between(before.shards(), after.shards()));
+    }
+
+    CheckedState applyTo(CheckedState checked, long version, int format) {
+        ClusterState before = checked.state();
+        Checksum sum = new Checksum(checked.checksum());
+        ClusterState blank = ClusterState.UNCREATED;
+        ClusterState after = new ClusterState(
+                version,
+                format,
+                replace("settings", blank.settings(), before.settings(), settings, sum),
+                backends == null ? before.backends() : backends.applyTo(before.backends(), "backends", sum),
+                members == null ? before.members() : members.applyTo(before.members(), "members", sum),
+                shards == null ? before.shards() : applyTo(before.shards(), shards, sum),
+                replace("order", blank.order(), before.order(), order, sum),
+                consumers == null ? before.consumers() : consumers.applyTo(before.consumers(), "consumers", sum),
+                fences == null ? before.fences() : applyTo(before.fences(), fences, sum),
+                values == null ? before.values() : values.applyTo(before.values(), "values", sum),
+                replace("plans", blank.plans(), before.plans(), plans, sum),
+                replace("history", blank.history(), before.history(), history, sum));
+        return new CheckedState(after, sum.sum());
+    }
+
+    private static <T> @Nullable T ifChanged(T before, T after) {
+        return before.equals(after) ? null : after;
+    }
+
+    /** A blank part counts as absent, so that a state's checksum does not depend on what a release takes as blank. */
+    private static <T> T replace(String name, T blank, T before, @Nullable T after, Checksum sum) {
+        if (after == null) {
+            return before;
+        }
+        sum.replace(name, "", ifChanged(blank, before), ifChanged(blank, after));
+        return after;
+    }
+
+    private static NavigableMap<Long, Boolean> asMap(Set<Long> fences) {
+        NavigableMap<Long, Boolean> map = new TreeMap<>();
+        fences.forEach(fence -> map.put(fence, true));
+        return map;
+    }
+
+    private static NavigableSet<Long> applyTo(Set<Long> before, Table<Long, Boolean> fences, Checksum sum) {
+        return Collections.unmodifiableNavigableSet(
+                new TreeSet<>(fences.applyTo(asMap(before), "fences", sum).navigableKeySet()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
+    private static @Nullable List<ShardRow> between(List<Shard> before, List<Shard> after) {
+        if (before == after) {
+            return null;
+        }
+        List<ShardRow> rows = new ArrayList<>();
+        for (Shard shard : after) {
+            Shard old = shard.number() < before.size() ? before.get(shard.number()) : null;
+            if (old != shard) {
+                ChainPatch chain = ChainPatch.between(old == null ? Chain.EMPTY : old.chain(), shard.chain());
+                Shard row = shard.with(chain.changed());
+                if (old == null || chain.dropped() > 0 || !row.equals(bare(old))) {
+                    rows.add(new ShardRow(row, chain.dropped()));
+                }
+            }
+        }
+        return rows.isEmpty() ? null : rows;
+    }
+
+    private static List<Shard> applyTo(List<Shard> before, List<ShardRow> rows, Checksum sum) {
+        List<Shard> after = new ArrayList<>(before);
+        for (ShardRow row : rows) {
+            Shard changed = row.shard();
+            int number = changed.number();
+            Shard old = number < after.size() ? after.get(number) : null;
+            sum.replace("shards", number, old == null ? null : bare(old), bare(changed));
+            changed.chain().segments().forEach(segment -> sum.replace("segments", number, null, segment));
+            Shard shard = changed.with(new ChainPatch(row.dropped(), changed.chain())
+                    .applyTo(
+                            old == null ? Chain.EMPTY : old.chain(),
+                            segment -> sum.replace("segments", number, segment, null)));
+            if (old == null) {
+                after.add(shard);
+            } else {
+                after.set(number, shard);
+            }
+        }
+        return Collections.unmodifiableList(after);
+    }
+
+    /** A shard without its segments, which are rows of their own. */
+    private static Shard bare(Shard shard) {
+        return shard.with(ChainPatch.part(shard.chain(), List.of()));
+    }
+}

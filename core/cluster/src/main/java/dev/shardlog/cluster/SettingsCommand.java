@@ -1,0 +1,37 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the settings of a running cluster. */
+public sealed interface SettingsCommand extends Command {
+    /** An operator changes those that are not null, all or none. */
+    @WireName("Configure")
+    record Configure(@Nullable Integer format, @Nullable Long retentionMillis) implements SettingsCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            if (format != null && format != draft.format) {
+                raise(draft, format);
+            }
+            if (retentionMillis != null && retentionMillis != draft.settings.retentionMillis()) {
+                draft.settings = draft.settings.retaining(retentionMillis);
+                draft.note(0, "set the retention to " + retentionMillis + " ms");
+            }
+        }
+
+        private static void raise(Draft draft, int format) {
+            if (format < draft.format) {
+                throw Failure.conflict("the cluster is at format " + draft.format + ", which cannot be lowered");
+            }
+            List<String> behind = draft.before.nodesBelowFormat(format);
+            if (!behind.isEmpty()) {
+                throw Failure.conflict("format " + format + " is not known to " + String.join(", ", behind)
+                        + "; upgrade or remove them first");
+            }
+            draft.format = format;
+            draft.note(0, "raised the format to " + format);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.MetadataProtocol.Stamp;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raft's client sessions: the outcome of each command that its sender may still ask about, so that no command acts
+ * twice. The table is bounded, and no clock decides what it forgets.
+ *
+ * @param horizon above the version at which any forgotten session last acted. A command that was issued before this may
+ *     have been applied already, so it is never applied now
+ */
+record Sessions(NavigableMap<Long, Session> open, long horizon) {
+    static final Sessions NONE = new Sessions(Collections.emptyNavigableMap(), 0);
+
+    /** What became of a command. It was applied unless it has a refusal. */
+    record Verdict(@Nullable Refusal refusal) {}
+
+    /**
+     * One client.
+     *
+     * @param usedAt the version on which its latest command was decided
+     * @param orderedAt the version that its latest order made; 0 if it has given none
+     */
+    record Session(long usedAt, long orderedAt, long oldestAwaited, NavigableMap<Long, Verdict> verdicts) {
+        private static final Session NEW = new Session(0, 0, 0, Collections.emptyNavigableMap());
+
+        int weight() {
+            return 1 + verdicts.size();
+        }
+    }
+
+    /**
+     * The change to the table that goes into the log with a command's patch.
+     *
+     * @param order whether the command was an operator's order, and was applied
+     * @param forgotten the sessions that make room for it
+     */
+    record Receipt(Stamp stamp, Verdict verdict, boolean order, List<Long> forgotten) {}
+
+    /** Null unless a copy of the command has been decided. */
+    @Nullable
+    Verdict verdictOf(Stamp stamp) {
+        return sessionOf(stamp).verdicts().get(stamp.sequence());
+    }
+
+    /** Whether a command without a verdict may have had one, or has been given up by its sender. */
+    boolean isTooLate(Stamp stamp) {
+        return stamp.issuedAt() < horizon || stamp.sequence() < sessionOf(stamp).oldestAwaited();
+    }
+
+    /** Whether another client has given an order since the command was issued. */
+    boolean isOvertaken(Stamp stamp) {
+        return open.entrySet().stream()
+                .anyMatch(other ->
+                        other.getKey() != stamp.session() && other.getValue().orderedAt() > stamp.issuedAt());
+    }
+
+    /** The longest idle sessions, if the table has passed its capacity in sessions plus verdicts. */
+    List<Long> toForget(int capacity) {
+        int weight = open.values().stream().mapToInt(Session::weight).sum();
+        List<Long> forgotten = new ArrayList<>();
+        if (weight >= capacity) {
+            List<Map.Entry<Long, Session>> idlest = new ArrayList<>(open.entrySet());
+            idlest.sort(Comparator.comparingLong(entry -> entry.getValue().usedAt()));
+            for (int next = 0; weight > capacity * 3 / 4; next++) {
+                forgotten.add(idlest.get(next).getKey());
+                weight -= idlest.get(next).getValue().weight();
+            }
+        }
+        return forgotten;
+    }
+
+    /** Records a command that was decided on the state of this version. */
+    Sessions with(Receipt receipt, long version) {
+        NavigableMap<Long, Session> next = new TreeMap<>(open);
+        long nextHorizon = horizon;
+        for (long id : receipt.forgotten()) {
+            nextHorizon =
+                    Math.max(nextHorizon, next.getOrDefault(id, Session.NEW).usedAt() + 1);
+            next.remove(id);
+        }
+        Stamp stamp = receipt.stamp();
+        Session before = next.getOrDefault(stamp.session(), Session.NEW);
+        long oldestAwaited = Math.max(before.oldestAwaited(), stamp.oldestAwaited());
+        NavigableMap<Long, Verdict> verdicts = new TreeMap<>(before.verdicts().tailMap(oldestAwaited, true));
+        verdicts.put(stamp.sequence(), receipt.verdict());
+        long orderedAt = receipt.order() ? version + 1 : before.orderedAt();
+        next.put(stamp.session(), new Session(version, orderedAt, oldestAwaited, verdicts));
+        return new Sessions(next, nextHorizon);
+    }
+
+    private Session sessionOf(Stamp stamp) {
+        return open.getOrDefault(stamp.session(), Session.NEW);
+    }
+}
