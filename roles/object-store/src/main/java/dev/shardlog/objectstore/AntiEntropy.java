@@ -35,11 +35,15 @@ final class AntiEntropy {
 
     private static final int PARALLEL_COPIES = 4;
 
+    /** One object, or any number of tombstones, to be copied. */
+    private record Batch(List<KeyVersion> entries, boolean vital) {}
+
     private final Loop loop;
     private final StorePeers peers;
     private final LocalObjects local;
     private final StoreReplica replica;
     private final StoreTuning tuning;
+    private final PeerWatch watch;
     private final long run;
     private String waitingFor = "catching up with the other object stores";
     private long nextFloor;
@@ -50,6 +54,7 @@ final class AntiEntropy {
         this.local = local;
         this.replica = replica;
         this.tuning = tuning;
+        this.watch = new PeerWatch(loop, peers);
         this.run = loop.random().nextLong() | 1;
         loop.execute(this::startPass);
     }
@@ -59,19 +64,38 @@ final class AntiEntropy {
         return waitingFor;
     }
 
+    List<String> problems() {
+        return replica.isCaughtUp() ? watch.problems() : List.of();
+    }
+
+    /** Waits in steps, so that a node that has fallen behind need not wait out the long pause of a large store. */
+    private void pause(Duration left) {
+        boolean last = left.compareTo(tuning.passPause().multipliedBy(2)) < 0;
+        loop.schedule(last ? left : tuning.passPause(), () -> {
+            if (last || watch.isBehind()) {
+                startPass();
+            } else {
+                pause(left.minus(tuning.passPause()));
+            }
+        });
+    }
+
     private void startPass() {
         Pass pass = new Pass();
+        Runnable compared = watch.beginComparison();
         loop.when(
                 pass.compareAfter("").thenCompose(done -> pass.finish()),
                 done -> {
                     replica.setCaughtUp();
+                    compared.run();
                     waitingFor = "";
                     replica.raiseFloor(nextFloor);
                     nextFloor = pass.clock;
                     replica.raiseClock(nextFloor);
-                    loop.schedule(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(local.size())), this::startPass);
+                    pause(tuning.passPause().plus(PAUSE_PER_KEY.multipliedBy(local.size())));
                 },
                 failure -> {
+                    watch.failed();
                     if (pass.recovering || pass.copyFailure != null) {
                         waitingFor = (pass.recovering ? "catching up: " : "restoring copies: ") + failure.getMessage();
                     }
@@ -81,6 +105,10 @@ final class AntiEntropy {
 
     private final class Pass {
         final boolean recovering = !replica.isCaughtUp();
+
+        /** Otherwise recent entries are left for a later pass, since most are on their way here. */
+        final boolean copiesAll = recovering || watch.isBehind();
+
         long clock;
 
         @Nullable
@@ -106,8 +134,9 @@ final class AntiEntropy {
             String through = own.truncated() ? own.entries().getLast().key() : null;
             Summary summary = new Summary(peers.self(), through, Summary.digest(shared));
             return peers.call(node, new StoreScan(recovering ? run : 0, span, summary))
-                    .thenApply(
-                            page -> page.same() ? new Page(page.standing(), page.floor(), shared, false, true) : page)
+                    .thenApply(page -> page.same()
+                            ? new Page(page.standing(), page.floor(), shared, page.hollow(), false, true)
+                            : page)
                     .exceptionallyCompose(error ->
                             failedFuture(Failure.retryable("waiting for the object store at " + peers.address(node))));
         }
@@ -132,7 +161,7 @@ final class AntiEntropy {
             Map<Integer, Page> byNode = new TreeMap<>();
             pages.forEach(page -> byNode.put(byNode.size(), page));
             Comparison comparison = Comparison.of(byNode);
-            Deque<List<KeyVersion>> batches = plan(comparison.rows(), standings);
+            Deque<Batch> batches = plan(comparison.rows(), standings);
             String resumeAfter = comparison.resumeAfter();
             return Futures.all(IntStream.range(0, PARALLEL_COPIES)
                             .mapToObj(lane -> copyAll(batches))
@@ -145,8 +174,8 @@ final class AntiEntropy {
                 throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
                         + " has lost objects; restore a disk");
             }
-            if (peers.count() == 1 && !local.unreadable().isEmpty()) {
-                throw Failure.retryable("there is no other copy of the damaged files " + local.unreadable()
+            if (peers.count() == 1 && !local.unidentified().isEmpty()) {
+                throw Failure.retryable("there is no other copy of the damaged files " + local.unidentified()
                         + "; restore them, or delete them to accept their loss");
             }
             if (!recovering && !standings.stream().allMatch(Standing::caughtUp)) {
@@ -155,8 +184,8 @@ final class AntiEntropy {
         }
 
         /** Drops what is needless here, and returns what is lacking: each object alone, and the tombstones together. */
-        private Deque<List<KeyVersion>> plan(List<Row> rows, List<Standing> standings) {
-            Deque<List<KeyVersion>> batches = new ArrayDeque<>();
+        private Deque<Batch> plan(List<Row> rows, List<Standing> standings) {
+            Deque<Batch> batches = new ArrayDeque<>();
             List<KeyVersion> tombstones = new ArrayList<>();
             for (Row row : rows) {
                 KeyVersion newest = row.newest();
@@ -165,9 +194,9 @@ final class AntiEntropy {
                 }
                 if (newest.live() ? isRevenant(row, standings) : isSpent(row, standings)) {
                     local.drop(newest);
-                } else if (newest.newerThan(local.get(newest.key())) && (recovering || newest.version() <= reach)) {
+                } else if (newest.newerThan(local.get(newest.key())) && (copiesAll || newest.version() <= reach)) {
                     if (newest.live()) {
-                        batches.add(List.of(newest));
+                        batches.add(new Batch(List.of(newest), row.files() < peers.quorum()));
                     } else {
                         tombstones.add(newest);
                     }
@@ -177,17 +206,18 @@ final class AntiEntropy {
                 waitingFor = "restoring copies";
             }
             if (!tombstones.isEmpty()) {
-                batches.add(tombstones);
+                batches.add(new Batch(tombstones, true));
             }
             return batches;
         }
 
         /**
-         * Whether an old disk has brought back an object whose tombstone is gone. It takes two witnesses, since one
-         * could have lost the file.
+         * Whether an old disk has brought back an object whose tombstone is gone. A witness is one whose inventory is
+         * complete, so a file that vanished makes none.
          */
         private boolean isRevenant(Row row, List<Standing> standings) {
-            return witnesses(row, standings) == 2
+            return witnesses(row, standings) > 0
+                    && row.files() < peers.quorum()
                     && row.byNode().keySet().stream()
                             .noneMatch(node ->
                                     row.hasNewest(node) && standings.get(node).caughtUp());
@@ -210,12 +240,12 @@ final class AntiEntropy {
         }
 
         /** One copy that cannot be made does not hold up the others. */
-        private CompletableFuture<Done> copyAll(Deque<List<KeyVersion>> batches) {
-            List<KeyVersion> batch = batches.poll();
+        private CompletableFuture<Done> copyAll(Deque<Batch> batches) {
+            Batch batch = batches.poll();
             if (batch == null) {
                 return Done.now();
             }
-            return replica.obtain(batch)
+            return replica.learn(batch.entries(), batch.vital())
                     .exceptionally(error -> {
                         copyFailure = Failure.of(error);
                         return Done.DONE;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,9 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
      * What the nodes have for one key.
      *
      * @param byNode leaves out the nodes that have nothing
+     * @param files how many nodes have a file of the newest entry, and not only the entry
      */
-    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode) {
+    record Row(KeyVersion newest, Map<Integer, KeyVersion> byNode, long files) {
         boolean hasNewest(int node) {
             return newest.equals(byNode.get(node));
         }
@@ -32,9 +34,11 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
 
     static Comparison of(Map<Integer, Page> pages) {
         NavigableMap<String, Map<Integer, KeyVersion>> byKey = new TreeMap<>(KeyVersion.KEY_ORDER);
+        Map<Integer, Set<String>> hollow = new TreeMap<>();
         String reach = null;
         for (Map.Entry<Integer, Page> answer : pages.entrySet()) {
             List<KeyVersion> entries = answer.getValue().entries();
+            hollow.put(answer.getKey(), Set.copyOf(answer.getValue().hollow()));
             for (KeyVersion entry : entries) {
                 byKey.computeIfAbsent(entry.key(), key -> new TreeMap<>()).put(answer.getKey(), entry);
             }
@@ -49,7 +53,11 @@ record Comparison(List<Row> rows, @Nullable String resumeAfter) {
             KeyVersion newest = byNode.values().stream()
                     .reduce((one, other) -> one.newerThan(other) ? one : other)
                     .orElseThrow();
-            rows.add(new Row(newest, byNode));
+            long files = byNode.entrySet().stream()
+                    .filter(held -> held.getValue().equals(newest)
+                            && !hollow.getOrDefault(held.getKey(), Set.of()).contains(newest.key()))
+                    .count();
+            rows.add(new Row(newest, byNode, files));
         }
         return new Comparison(rows, reach);
     }

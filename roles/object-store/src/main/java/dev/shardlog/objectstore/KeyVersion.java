@@ -23,7 +23,21 @@ record KeyVersion(String key, long version, int size, int checksum, long modifie
 
     /** Whether an object must keep out of the way of the object log's uploads, for which writes are waiting. */
     static boolean isBulk(String key, int size) {
-        return size > BULK_BYTES && !key.contains("/log/shared/");
+        return size > BULK_BYTES && !isUpload(key);
+    }
+
+    private static boolean isUpload(String key) {
+        return key.contains("/log/shared/");
+    }
+
+    /** Whether the object log uploaded it, as opposed to a snapshot, a pack or a fence. */
+    boolean isUpload() {
+        return isUpload(key);
+    }
+
+    /** Whether another entry of this key seems to have the same contents, as when a put was sent twice. */
+    boolean resembles(KeyVersion other) {
+        return size == other.size && checksum == other.checksum;
     }
 
     boolean bulk() {

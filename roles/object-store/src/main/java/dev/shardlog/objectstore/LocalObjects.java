@@ -1,21 +1,22 @@
 package dev.shardlog.objectstore;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.objectstore.InventoryFiles.Coverage;
+import dev.shardlog.objectstore.InventoryFiles.Line;
+import dev.shardlog.objectstore.Quorums.Range;
+import dev.shardlog.objectstore.StoreMessages.Remains;
 import dev.shardlog.objectstore.StoreMessages.Span;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Trigger;
-import dev.shardlog.runtime.Worker;
 import dev.shardlog.runtime.WorkerPool;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,149 +24,125 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node's disk: the newest durable entry of each key, indexed in memory. It knows nothing of other nodes. */
+/**
+ * One node's disk: the newest durable entry of each key, indexed in memory. It knows nothing of other nodes.
+ *
+ * <p>A copy is sound, <b>damaged</b>, or <b>hollow</b>: its entry is known, but its file has vanished or could not be
+ * made. Hollow copies count as damaged too. Neither kind is ever taken for absent.
+ */
 final class LocalObjects {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
-    private static final String HORIZON_FILE = "store";
-    private static final String SUFFIX = ".object";
     private static final int LANES = 4;
     private static final int PAGES_PER_SHEET = 4;
-    private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
 
-    private record Copy(KeyVersion entry, HeldFile held) {}
+    /** A hollow copy has no file, and a tombstone has no item, since it soon goes. */
+    private record Copy(KeyVersion entry, @Nullable HeldFile file, Inventory.@Nullable Item item) {}
 
     private final Loop loop;
     private final Disk disk;
-    private final long reserveBytes;
     private final WorkerPool writers;
     private final WorkerPool bulkWriter;
     private final WorkerPool readers;
+    private final DiskSpace space;
+    private final Janitor janitor;
     private final Inventory inventory;
-    private final Worker janitor;
-    private final Trigger tidy;
     private final NavigableMap<String, Copy> copies = new TreeMap<>(KeyVersion.KEY_ORDER);
     private final NavigableSet<String> damaged = new TreeSet<>(KeyVersion.KEY_ORDER);
-    private final Set<String> unreadable = new LinkedHashSet<>();
-    private final List<String> dropped = new ArrayList<>();
-    private List<String> unused = new ArrayList<>();
-    private boolean blank = true;
-    private long horizon;
+    private final Strays strays = new Strays();
+    private final List<HeldFile> dropped = new ArrayList<>();
     private long newestVersion;
-    private long logBytes;
-    private long otherBytes;
-
-    /** The size of the last object that found no room; -1 once it would fit. */
-    private int refusedBytes = -1;
-
-    private long usableBytes;
 
     /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
     LocalObjects(Loop loop, Disk disk, StoreTuning tuning) throws IOException {
         this.loop = loop;
         this.disk = disk;
-        this.reserveBytes = tuning.reserveBytes();
         this.writers = new WorkerPool(loop, "store-write", LANES);
         this.bulkWriter = new WorkerPool(loop, "store-bulk", 1);
         this.readers = new WorkerPool(loop, "store-read", LANES);
-        this.janitor = loop.worker("store-tidy");
+        this.space = new DiskSpace(loop, disk, tuning.reserveBytes());
+        this.janitor = new Janitor(loop, disk, space, this::readmit);
         this.inventory = new Inventory(loop, disk, janitor, PAGES_PER_SHEET * tuning.pageEntries());
-        this.tidy = new Trigger(loop, Duration.ofMillis(50), this::deleteUnused);
-        loop.every(Duration.ofSeconds(1), this::checkRoom);
         loadAll();
         disk.syncFolder(); // The last run may have died between a rename and its sync.
-        usableBytes = measure();
-        loop.every(
-                MEASURE_EVERY,
-                () -> loop.when(janitor.run(this::measure), bytes -> usableBytes = bytes, unknown -> {}));
-    }
-
-    /** Large puts are refused a little before the reserve is reached, so that stretch counts as full too. */
-    private long measure() throws IOException {
-        return Math.max(0, disk.freeBytes() - reserveBytes - reserveBytes / 4);
-    }
-
-    /** What puts may still fill, as last measured. */
-    long usableBytes() {
-        return usableBytes;
     }
 
     private void loadAll() throws IOException {
-        List<String> names = disk.names();
-        Set<String> unknown = LinkedHashSet.newLinkedHashSet(names.size());
-        List<String> sheets = new ArrayList<>();
-        for (String name : names) {
-            if (name.endsWith(ObjectFile.DRAFT)) {
-                disk.delete(name);
-            } else if (name.endsWith(Inventory.SUFFIX)) {
-                sheets.add(name);
-            } else if (name.endsWith(SUFFIX) || name.equals(HORIZON_FILE)) {
-                unknown.add(name);
+        Folder folder = Folder.survey(disk, janitor);
+        Set<String> unknown = folder.objects();
+        if (folder.isEmpty()) {
+            inventory.startBlank();
+            return;
+        }
+        inventory.load(folder.sheets(), item -> index(item, unknown.remove(item.line.file())), hint -> {
+            if (!copies.containsKey(hint.entry().key()) && unknown.remove(hint.file())) {
+                index(inventory.add(hint), true);
             }
-        }
-        for (String sheet : sheets) {
-            inventory.load(sheet, unknown, this::index);
-        }
+        });
         for (String name : unknown) {
-            load(name);
+            ObjectFile file = openUnlisted(name);
+            if (file != null) {
+                admit(file, entry -> true);
+            } else {
+                LOG.warn("{} is damaged beyond telling what it held", name);
+                strays.add(name);
+            }
         }
     }
 
-    private void load(String name) throws IOException {
+    /** A misdirected write can put one file's header on another, so a header in an odd place proves nothing alone. */
+    private @Nullable ObjectFile openUnlisted(String name) throws IOException {
         ObjectFile file = ObjectFile.open(disk, name);
-        if (file == null) {
-            LOG.warn("{} is damaged beyond telling what it held", name);
-            unreadable.add(name);
-        } else if (name.equals(HORIZON_FILE)) {
-            blank = false;
-            horizon = file.header().horizon();
-        } else {
-            admit(file);
+        if (file == null || file.header().entries().isEmpty()) {
+            return null;
         }
+        KeyVersion first = file.header().entries().getFirst();
+        if (ObjectFile.versionOf(name) != first.version()) {
+            return janitor.moveIfMisplaced(name, List.of());
+        }
+        boolean isSecondFile = first.equals(get(first.key())) && !isHollow(first);
+        return !isSecondFile || file.isSound(disk) ? file : null;
     }
 
     static void create(Disk disk) throws IOException {
-        if (!disk.list().contains(HORIZON_FILE)) {
-            ObjectFile.write(disk, HORIZON_FILE, List.of(), 0, new byte[0]);
+        if (!disk.list().contains(InventoryFiles.ROOT)) {
+            Inventory.start(disk, Coverage.COMPLETE);
         }
     }
 
+    DiskSpace space() {
+        return space;
+    }
+
     boolean isBlank() {
-        return blank;
+        return inventory.coverage() == Coverage.BLANK;
     }
 
-    /** Files whose keys are not known. While there is one, the lack of a key here means nothing. */
-    Set<String> unreadable() {
-        return unreadable;
+    /** Damaged files that may hold an entry of which nothing is known here. */
+    List<String> unidentified() {
+        return strays.unexplained(horizon(), () -> copies.values().stream().map(Copy::entry));
     }
 
+    /** A key that is lacking here has no object at or below it. */
     long horizon() {
-        return unreadable.isEmpty() ? horizon : 0;
+        return inventory.coverage() == Coverage.COMPLETE ? inventory.horizon() : 0;
     }
 
     long newestVersion() {
-        return Math.max(newestVersion, horizon);
-    }
-
-    /** The bytes of objects whose key is {@code CLUSTER/log/...}. */
-    long logBytes() {
-        return logBytes;
-    }
-
-    long otherBytes() {
-        return otherBytes;
+        return Math.max(newestVersion, inventory.horizon());
     }
 
     int size() {
         return copies.size();
     }
 
-    /** The keys whose copy here is known to be damaged. */
+    /** The keys whose copy here is known to be damaged or hollow. */
     NavigableSet<String> damaged() {
         return damaged;
     }
@@ -174,6 +151,19 @@ final class LocalObjects {
     KeyVersion get(String key) {
         Copy copy = copies.get(key);
         return copy == null ? null : copy.entry();
+    }
+
+    /** Whether this very entry is here without its file. */
+    boolean isHollow(KeyVersion entry) {
+        return damaged.contains(entry.key())
+                && entry.equals(get(entry.key()))
+                && !hasObjectFile(entry.key())
+                && entry.live();
+    }
+
+    boolean hasObjectFile(String key) {
+        Copy copy = copies.get(key);
+        return copy != null && copy.entry().live() && copy.file() != null;
     }
 
     /** The span's entries, and one more if there is one. */
@@ -197,37 +187,32 @@ final class LocalObjects {
         return found;
     }
 
-    /** Durably stores one object or some tombstones. An entry shows only from then on, and never over a newer one. */
-    CompletableFuture<Done> add(List<KeyVersion> entries, byte[] contents) {
+    /**
+     * Durably stores one object or some tombstones. An entry shows only from then on, and never over a newer one.
+     *
+     * @param vital whether an object may use the disk's reserve
+     */
+    CompletableFuture<Done> add(List<KeyVersion> entries, byte[] contents, boolean vital) {
         KeyVersion first = entries.getFirst();
-        HexFormat hex = HexFormat.of();
-        String name = hex.toHexDigits(first.version()) + "-"
-                + hex.toHexDigits(loop.random().nextLong()) + SUFFIX;
-        return (first.bulk() ? bulkWriter : writers)
-                .run(() -> {
-                    if (first.live() && Bytes.crc32c(contents, 0, contents.length) != first.checksum()) {
+        String name = ObjectFile.nameFor(first, loop.random().nextLong());
+        DiskSpace.Write<ObjectFile> write = () -> ObjectFile.write(disk, name, entries, contents);
+        CompletableFuture<ObjectFile> written = first.live()
+                ? (first.bulk() ? bulkWriter : writers).run(() -> {
+                    if (Bytes.crc32c(contents, 0, contents.length) != first.checksum()) {
                         throw Failure.unknown("'" + first.key() + "' was damaged on its way between nodes");
                     }
-                    if (first.live() && disk.freeBytes() - contents.length < reserveBytes) {
-                        loop.execute(() -> refusedBytes = contents.length);
-                        throw new Failure(Failure.Kind.OVERLOADED, "the object store's disk is full");
-                    }
-                    return ObjectFile.write(disk, name, entries, 0, contents);
+                    return space.ration(first, vital, write);
                 })
-                .thenApply(this::admit);
+                : writers.run(write::run)
+                        .exceptionallyCompose(full ->
+                                janitor.removeUnused().thenCompose(removed -> writers.run(() -> space.insist(write))));
+        return written.thenApply(file -> admit(file, entry -> true));
     }
 
-    boolean isFull() {
-        return refusedBytes >= 0;
-    }
-
-    private void checkRoom() {
-        if (isFull()) {
-            loop.detach(janitor.run(disk::freeBytes).thenAccept(free -> {
-                if (free - refusedBytes >= reserveBytes) {
-                    refusedBytes = -1;
-                }
-            }));
+    /** Takes note of an object that cannot be copied now, unless this entry or a newer one is here. */
+    void addHollow(KeyVersion entry) {
+        if (entry.newerThan(get(entry.key()))) {
+            put(entry, null);
         }
     }
 
@@ -246,124 +231,139 @@ final class LocalObjects {
         T of(ObjectFile file) throws IOException;
     }
 
+    /** A result, or else whether the file has nothing of the entry, as opposed to a damaged copy. */
+    private record Finding<T>(@Nullable T result, boolean isGone) {}
+
     private <T> CompletableFuture<T> inspect(String key, Inspection<T> inspection) {
         Copy copy = requireNonNull(copies.get(key));
-        copy.held().use();
-        return readers.run(() -> {
-                    ObjectFile file = ObjectFile.open(disk, copy.held().name());
-                    T result =
-                            file != null && file.header().entries().contains(copy.entry()) ? inspection.of(file) : null;
-                    if (result == null) {
-                        throw Failure.unknown("a copy of '" + key + "' is damaged");
-                    }
-                    return result;
+        HeldFile held = copy.file();
+        if (held == null) {
+            return failedFuture(Failure.unknown("a copy of '" + key + "' is missing"));
+        }
+        return using(held, () -> {
+                    ObjectFile file = ObjectFile.open(disk, held.name());
+                    return file != null && file.header().entries().contains(copy.entry())
+                            ? new Finding<T>(inspection.of(file), false)
+                            : new Finding<T>(null, ObjectFile.isEmptyOrSound(disk, held.name()));
                 })
-                .whenComplete((result, damage) -> {
-                    if (damage != null && copy.equals(copies.get(key)) && damaged.add(key)) {
-                        LOG.warn(
-                                "the copy of '{}' in {} is damaged",
-                                key,
-                                copy.held().name());
+                .thenApply(finding -> {
+                    if (finding.result() != null) {
+                        return finding.result();
                     }
-                    release(copy.held());
+                    if (copy.equals(copies.get(key))) {
+                        if (damaged.add(key)) {
+                            LOG.warn("the copy of '{}' in {} is damaged", key, held.name());
+                        }
+                        if (finding.isGone()) {
+                            put(copy.entry(), null);
+                        }
+                    }
+                    throw Failure.unknown("a copy of '" + key + "' is damaged");
                 });
+    }
+
+    /** What is left here of an object: in its own file, in one whose header is lost, or in an earlier put's. */
+    CompletableFuture<Remains> salvage(KeyVersion entry, Range range) {
+        Copy copy = copies.get(entry.key());
+        KeyVersion held = copy == null ? null : copy.entry();
+        if (copy != null && copy.file() != null && copy.entry().resembles(entry)) {
+            HeldFile file = copy.file();
+            return using(file, () -> ObjectFile.salvage(disk, file.name(), copy.entry(), range));
+        }
+        HeldFile stray = strays.find(entry);
+        return stray == null
+                ? completedFuture(Remains.none(held))
+                : using(stray, () -> ObjectFile.salvage(disk, stray.name(), entry, range))
+                        .thenApply(found -> new Remains(held, found.bytes(), found.bodyAt(), found.chunkChecksums()));
+    }
+
+    private <T> CompletableFuture<T> using(HeldFile file, Callable<T> read) {
+        file.use();
+        return readers.run(read).whenComplete((result, error) -> janitor.release(file));
     }
 
     /** Forgets an entry, unless a newer one has replaced it. */
     void drop(KeyVersion entry) {
         if (entry.equals(get(entry.key()))) {
             Copy copy = requireNonNull(copies.remove(entry.key()));
-            if (entry.live()) {
-                dropped.add(copy.held().name());
+            if (entry.live() && copy.file() != null) {
+                dropped.add(copy.file());
             }
             forget(copy);
         }
     }
 
     /**
-     * Records that this disk has caught up as far as a horizon. Unreadable files are needless then, and dropped objects
-     * must be gone for good, since nothing here would keep them from coming back at the next start.
+     * Records that this disk has caught up as far as a horizon. Dropped objects must be gone for good first, since nothing
+     * here would keep them from coming back at the next start. On a disk with no room for the inventory, the horizon stays.
      */
     CompletableFuture<Done> raiseHorizon(long to) {
-        long raised = Math.max(horizon, to);
-        if (raised == horizon && !blank && unreadable.isEmpty() && dropped.isEmpty()) {
-            return Done.now();
-        }
-        List<String> needless = new ArrayList<>(unreadable);
-        needless.addAll(dropped);
-        return janitor.run(() -> {
-                    delete(needless);
-                    return ObjectFile.write(disk, HORIZON_FILE, List.of(), raised, new byte[0]);
-                })
-                .thenApply(written -> {
-                    horizon = raised;
-                    blank = false;
-                    unreadable.clear();
+        strays.takeAllBut(() -> damaged.stream().map(key -> requireNonNull(get(key))))
+                .forEach(janitor::release);
+        return (dropped.isEmpty() ? Done.now() : janitor.remove(List.copyOf(dropped)))
+                .thenCompose(removed -> {
                     dropped.clear();
+                    return inventory.complete(to);
+                })
+                .exceptionally(error -> {
+                    if (Failure.of(error).kind() != Failure.Kind.OVERLOADED) {
+                        throw Failure.of(error);
+                    }
                     return Done.DONE;
                 });
     }
 
-    private Done admit(ObjectFile file) {
+    /** A misplaced file only ever stands in for an entry that is here, so it brings nothing back. */
+    private void readmit(ObjectFile file) {
+        admit(file, entry -> entry.equals(get(entry.key())));
+    }
+
+    /** The file is sound, so it also replaces another of the same entry. */
+    private Done admit(ObjectFile file, Predicate<KeyVersion> wanted) {
         HeldFile held = new HeldFile(file.name(), file.header().entries());
-        inventory.add(held);
-        index(held);
+        for (KeyVersion entry : held.entries()) {
+            KeyVersion current = get(entry.key());
+            if (wanted.test(entry) && (entry.equals(current) || entry.newerThan(current))) {
+                held.use();
+                put(entry, held);
+            }
+        }
+        janitor.release(held);
         return Done.DONE;
     }
 
-    private void index(HeldFile held) {
-        for (KeyVersion entry : held.entries()) {
-            newestVersion = Math.max(newestVersion, entry.version());
-            Copy copy = new Copy(entry, held);
-            Copy current = copies.putIfAbsent(entry.key(), copy);
-            if (current != null) {
-                if (!entry.newerThan(current.entry())
-                        && !(entry.equals(current.entry()) && damaged.contains(entry.key()))) {
-                    continue;
-                }
-                copies.put(entry.key(), copy);
-                forget(current);
-            }
-            held.use();
-            count(entry, 1);
+    private void index(Inventory.Item item, boolean hasFile) {
+        KeyVersion entry = item.line.entry();
+        put(new Copy(entry, hasFile ? new HeldFile(item.line.file(), List.of(entry)) : null, item));
+    }
+
+    private void put(KeyVersion entry, @Nullable HeldFile file) {
+        put(new Copy(
+                entry, file, entry.live() ? inventory.add(new Line(file == null ? "" : file.name(), entry)) : null));
+    }
+
+    private void put(Copy copy) {
+        KeyVersion entry = copy.entry();
+        newestVersion = Math.max(newestVersion, entry.version());
+        Copy replaced = copies.put(entry.key(), copy);
+        if (replaced != null) {
+            forget(replaced);
         }
-        release(held);
+        if (copy.file() == null) {
+            damaged.add(entry.key());
+        } else {
+            space.count(entry, 1);
+        }
     }
 
     private void forget(Copy copy) {
         damaged.remove(copy.entry().key());
-        count(copy.entry(), -1);
-        release(copy.held());
-    }
-
-    private void count(KeyVersion entry, long sign) {
-        long bytes = sign * Math.max(0, entry.size());
-        if (entry.key().startsWith("/log/", entry.key().indexOf('/'))) {
-            logBytes += bytes;
-        } else {
-            otherBytes += bytes;
+        if (copy.item() != null) {
+            inventory.remove(copy.item());
         }
-    }
-
-    private void release(HeldFile held) {
-        held.release();
-        if (!held.isUsed()) {
-            unused.add(held.name());
-            tidy.request();
+        if (copy.file() != null) {
+            space.count(copy.entry(), -1);
+            janitor.release(copy.file());
         }
-    }
-
-    private void deleteUnused() {
-        List<String> names = unused;
-        unused = new ArrayList<>();
-        loop.detach(janitor.run(() -> delete(names)));
-    }
-
-    private Done delete(List<String> names) throws IOException {
-        for (String name : names) {
-            disk.delete(name);
-        }
-        disk.syncFolder();
-        return Done.DONE;
     }
 }

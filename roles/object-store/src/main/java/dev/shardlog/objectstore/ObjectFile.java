@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.objectstore.Quorums.Range;
+import dev.shardlog.objectstore.StoreMessages.Remains;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
@@ -7,11 +9,12 @@ import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file that is written once and holds one object, or a batch of tombstones, or the node's horizon. Its methods block.
+ * A file that is written once and holds one object or a batch of tombstones. Its methods block.
  *
  * <pre>
  * 0      4        8               12      16               bodyAt
@@ -22,20 +25,32 @@ import org.jspecify.annotations.Nullable;
  * The header has a checksum for each 32 KiB of the object, so a ranged read checks only what it touches.
  */
 record ObjectFile(String name, Header header, int bodyAt) {
+    /** Only the file {@code store} of release 0.2.0 and before has a horizon. */
     record Header(List<KeyVersion> entries, int[] chunkChecksums, long horizon) {}
 
     static final String DRAFT = ".draft";
+    static final String SUFFIX = ".object";
+    static final int CHUNK_BYTES = 32 << 10;
     private static final int MAGIC = 0x534C4F42;
     private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 16;
-    private static final int CHUNK_BYTES = 32 << 10;
+
+    /** A name starts with the version of the file's first entry, which is all that is left if the header is lost. */
+    static String nameFor(KeyVersion first, long nonce) {
+        return HexFormat.of().toHexDigits(first.version()) + "-"
+                + HexFormat.of().toHexDigits(nonce) + SUFFIX;
+    }
+
+    /** The version that a name starts with, or -1 if it is none of ours. */
+    static long versionOf(String name) {
+        return name.matches("[0-7][0-9a-f]{15}-.*") ? HexFormat.fromHexDigitsToLong(name, 0, 16) : -1;
+    }
 
     /** Durably creates or replaces a file. A crash or a full disk leaves none of it. */
-    static ObjectFile write(Disk disk, String name, List<KeyVersion> entries, long horizon, byte[] body)
-            throws IOException {
+    static ObjectFile write(Disk disk, String name, List<KeyVersion> entries, byte[] body) throws IOException {
         int[] checksums = new int[Math.ceilDiv(body.length, CHUNK_BYTES)];
         Arrays.setAll(checksums, chunk -> checksum(body, chunk));
-        Header header = new Header(entries, checksums, horizon);
+        Header header = new Header(entries, checksums, 0);
         byte[] encoded = Wire.encode(header);
         byte[] head = ByteBuffer.allocate(PREFIX_BYTES + encoded.length)
                 .putInt(MAGIC)
@@ -72,10 +87,44 @@ record ObjectFile(String name, Header header, int bodyAt) {
             if (Bytes.getInt(head, 4) != Bytes.crc32c(head, 8, head.length - 8)) {
                 return null;
             }
-            if (Bytes.getInt(head, 12) != VERSION) {
-                throw new IOException(name + " has format " + Bytes.getInt(head, 12) + ", which needs a later release");
-            }
+            checkFormat(name, Bytes.getInt(head, 12), VERSION);
             return new ObjectFile(name, (Header) Wire.decode(head, PREFIX_BYTES, length, Header.class), head.length);
+        } catch (Failure unreadable) {
+            return null;
+        }
+    }
+
+    static void checkFormat(String name, int found, int known) throws IOException {
+        if (found != known) {
+            throw new IOException(name + " has format " + found + ", which needs a later release");
+        }
+    }
+
+    /** The whole chunks that hold a range of an object. */
+    static Range chunksAround(KeyVersion entry, int offset, int length) {
+        int from = offset / CHUNK_BYTES * CHUNK_BYTES;
+        int to = Math.min(Math.max(0, entry.size()), Math.ceilDiv(offset + length, CHUNK_BYTES) * CHUNK_BYTES);
+        return new Range(from, to - from);
+    }
+
+    /**
+     * Whatever a file that should hold {@code entry} has in a range, unchecked. Without its header, the object is taken to
+     * end where the file does.
+     */
+    static Remains salvage(Disk disk, String name, KeyVersion entry, Range range) throws IOException {
+        ObjectFile sound = open(disk, name);
+        if (sound != null && !sound.header().entries().contains(entry)) {
+            sound = null;
+        }
+        try (Disk.File file = disk.open(name)) {
+            int bodyAt = sound == null ? (int) Math.max(0, file.size() - entry.size()) : sound.bodyAt();
+            byte[] bytes = new byte[range.length()];
+            file.salvage((long) bodyAt + range.offset(), ByteBuffer.wrap(bytes));
+            return new Remains(
+                    entry,
+                    bytes,
+                    bodyAt,
+                    sound == null ? new int[0] : sound.header().chunkChecksums());
         }
     }
 
@@ -85,12 +134,15 @@ record ObjectFile(String name, Header header, int bodyAt) {
 
     /** Returns null if any of these bytes is damaged or missing. */
     byte @Nullable [] read(Disk disk, int offset, int length) throws IOException {
-        int firstChunk = offset / CHUNK_BYTES;
-        int from = firstChunk * CHUNK_BYTES;
-        byte[] bytes = new byte[Math.min(bodyBytes(), Math.ceilDiv(offset + length, CHUNK_BYTES) * CHUNK_BYTES) - from];
+        Range chunks = chunksAround(header.entries().getFirst(), offset, length);
+        int from = chunks.offset();
+        int firstChunk = from / CHUNK_BYTES;
+        byte[] bytes = new byte[chunks.length()];
         ByteBuffer into = ByteBuffer.wrap(bytes);
         try (Disk.File file = disk.open(name)) {
             file.read((long) bodyAt + from, into);
+        } catch (Failure unreadable) {
+            return null;
         }
         if (into.hasRemaining()) {
             return null;
@@ -105,6 +157,17 @@ record ObjectFile(String name, Header header, int bodyAt) {
 
     boolean isSound(Disk disk) throws IOException {
         return open(disk, name) != null && read(disk, 0, bodyBytes()) != null;
+    }
+
+    /** Whether a file holds no damaged copy: it has vanished, or is a whole copy of something. */
+    static boolean isEmptyOrSound(Disk disk, String name) throws IOException {
+        ObjectFile found = open(disk, name);
+        if (found != null) {
+            return found.header().entries().isEmpty() || found.isSound(disk);
+        }
+        try (Disk.File file = disk.open(name)) {
+            return file.size() == 0;
+        }
     }
 
     private static int checksum(byte[] bytes, int chunk) {

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 
-/** Rereads every file in turn at a limited rate, and replaces the copies that it or a client's read finds damaged. */
+/** Rereads every file in turn at a limited rate, and replaces the copies that are damaged or missing. */
 final class ObjectScrubber {
     private static final Duration IDLE_PAUSE = Duration.ofSeconds(1);
     private static final int BYTES_PER_FILE = 64 << 10;
@@ -45,13 +45,14 @@ final class ObjectScrubber {
     private void repairNext() {
         String key = local.damaged().higher(repaired);
         repaired = key == null ? "" : key;
-        if (key == null) {
+        // Until then the object may be one that was deleted, and a repair could bring it back.
+        if (key == null || !replica.isCaughtUp()) {
             loop.schedule(IDLE_PAUSE, this::repairNext);
             return;
         }
         KeyVersion entry = Objects.requireNonNull(local.get(key));
         Runnable resume = () -> loop.schedule(timeFor(entry), this::repairNext);
-        loop.after(replica.obtain(List.of(entry)), resume);
+        loop.after(replica.obtain(List.of(entry), false), resume);
     }
 
     private Duration timeFor(KeyVersion entry) {

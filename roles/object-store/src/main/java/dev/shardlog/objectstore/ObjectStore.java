@@ -64,12 +64,12 @@ public final class ObjectStore {
 
     public Condition condition() {
         Map<String, Long> figures = new TreeMap<>();
-        figures.put(Condition.STORED_BYTES, node.local().logBytes());
-        figures.put(Condition.FREE_BYTES, node.local().usableBytes());
-        figures.put("snapshot_bytes", node.local().otherBytes());
+        figures.put(Condition.STORED_BYTES, node.local().space().logBytes());
+        figures.put(Condition.FREE_BYTES, node.local().space().usableBytes());
+        figures.put("snapshot_bytes", node.local().space().otherBytes());
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));
         }
-        return new Condition(node.trouble(), figures);
+        return new Condition(node.trouble(), figures, node.problems());
     }
 }

@@ -79,12 +79,21 @@ final class Quorums {
             return first.whenComplete((entry, error) -> putting.remove(key));
         }
         return (earlier == null ? Done.now() : earlier.stored().handle((entry, error) -> Done.DONE))
-                .thenCompose(ended -> find(key))
+                // An object that cannot be read is healed by writing it.
+                .thenCompose(ended -> find(key).exceptionally(this::asIfAbsent))
                 .thenCompose(found -> found.filter(
                                 held -> held.size() == contents.length && held.checksum() == checksum)
                         .map(held -> hasContents(held, contents, earlier)
                                 .thenCompose(same -> same ? completedFuture(held) : write(key, contents, checksum)))
                         .orElseGet(() -> write(key, contents, checksum)));
+    }
+
+    private Optional<KeyVersion> asIfAbsent(Throwable error) {
+        Failure failure = Failure.of(error);
+        if (!failure.isTransient()) {
+            throw failure;
+        }
+        return Optional.empty();
     }
 
     /** Equal checksums prove nothing, so it compares the bytes: those of the earlier PUT if they are at hand. */
@@ -154,15 +163,17 @@ final class Quorums {
 
     private CompletableFuture<Optional<KeyVersion>> find(String key) {
         return lookUp(peers.holders(List.of(key)), new Span(key, "", 1))
-                .thenCompose(found -> settle(found.rows().stream()
-                        .filter(row -> row.newest().key().equals(key))
-                        .toList()))
+                .thenCompose(found -> settle(
+                        found.rows().stream()
+                                .filter(row -> row.newest().key().equals(key))
+                                .toList(),
+                        true))
                 .thenApply(live -> live.stream().findFirst());
     }
 
     CompletableFuture<Listing> list(Span span) {
         return lookUp(peers.all(), span)
-                .thenCompose(found -> settle(found.rows()).thenCompose(live -> {
+                .thenCompose(found -> settle(found.rows(), false).thenCompose(live -> {
                     String resumeAfter = found.resumeAfter();
                     if (live.isEmpty() && resumeAfter != null) {
                         return list(new Span(span.prefix(), resumeAfter, span.limit()));
@@ -203,13 +214,16 @@ final class Quorums {
                 .thenApply(Comparison::of);
     }
 
-    /** Returns the rows' live entries, once every row's newest entry is on two disks. */
-    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> rows) {
+    /**
+     * Returns the rows' live entries, once two nodes have every row's newest. A listing needs no contents, so neither a
+     * lost object nor a full disk stops it. What is read may be built on, so it must be on two disks.
+     */
+    private CompletableFuture<List<KeyVersion>> settle(List<Comparison.Row> rows, boolean needsContents) {
         List<KeyVersion> lone = rows.stream()
-                .filter(row -> row.copies() < peers.quorum())
+                .filter(row -> (needsContents ? row.files() : row.copies()) < peers.quorum())
                 .map(Comparison.Row::newest)
                 .toList();
-        return spread(lone, StoreAdopt::new)
+        return spread(lone, (token, held) -> new StoreAdopt(token, held, needsContents))
                 .thenApply(done -> rows.stream()
                         .map(Comparison.Row::newest)
                         .filter(KeyVersion::live)

@@ -26,9 +26,13 @@ final class StoreMessages {
     @WireName("store.write")
     record StoreWrite(long token, List<KeyVersion> entries, byte[] contents) implements Request<Done> {}
 
-    /** Makes a node hold these entries or newer ones, fetching the objects that it lacks. */
+    /**
+     * Makes a node hold these entries or newer ones, fetching the objects that it lacks.
+     *
+     * @param needsContents false if the entry alone will do for an object that has no sound copy, or no room
+     */
     @WireName("store.adopt")
-    record StoreAdopt(long token, List<KeyVersion> entries) implements Request<Done> {}
+    record StoreAdopt(long token, List<KeyVersion> entries, boolean needsContents) implements Request<Done> {}
 
     /** Asks a node that is caught up for its entries, on behalf of a client. */
     @WireName("store.lookup")
@@ -50,9 +54,16 @@ final class StoreMessages {
     /**
      * A span's entries. Only a scan tells the floor.
      *
+     * @param hollow the keys among them of whose objects the node has no file
      * @param same whether the entries are left out because the asker's {@link Summary} is true of them
      */
-    record Page(Standing standing, long floor, List<KeyVersion> entries, boolean truncated, boolean same) {}
+    record Page(
+            Standing standing,
+            long floor,
+            List<KeyVersion> entries,
+            List<String> hollow,
+            boolean truncated,
+            boolean same) {}
 
     /** Reads part of one version of an object. */
     @WireName("store.fetch")
@@ -64,4 +75,22 @@ final class StoreMessages {
      * @param bytes empty if there is a {@code newer} entry
      */
     record Fetched(byte[] bytes, @Nullable KeyVersion newer) {}
+
+    /** Asks for whatever is left of whole chunks of an object, sound or not. */
+    @WireName("store.salvage")
+    record StoreSalvage(KeyVersion entry, int offset, int length) implements Request<Remains> {}
+
+    /**
+     * What a node has left of an object.
+     *
+     * @param held its entry for the key, if any
+     * @param bytes unchecked, with zeros for what cannot be read
+     * @param bodyAt where the object starts in its file; 0 if there is no file
+     * @param chunkChecksums of the whole object; empty if the file's header is damaged
+     */
+    record Remains(@Nullable KeyVersion held, byte[] bytes, int bodyAt, int[] chunkChecksums) {
+        static Remains none(@Nullable KeyVersion held) {
+            return new Remains(held, new byte[0], 0, new int[0]);
+        }
+    }
 }

@@ -34,7 +34,12 @@ final class StoreNode {
 
     /** What an operator should know first; empty if all is well. */
     String trouble() {
-        return local.isFull() ? "free disk space" : waitingFor();
+        return local.space().isFull() ? "free disk space" : waitingFor();
+    }
+
+    /** What keeps health from green although this node serves. */
+    List<String> problems() {
+        return antiEntropy.problems();
     }
 
     /** Why this node is not whole, in words for an operator; empty if it is. */
@@ -42,7 +47,7 @@ final class StoreNode {
         if (!antiEntropy.waitingFor().isEmpty() || local.damaged().isEmpty()) {
             return antiEntropy.waitingFor();
         }
-        return "a sound copy of " + local.damaged().size() + " damaged objects, such as '"
+        return "a sound copy of " + local.damaged().size() + " damaged or missing objects, such as '"
                 + local.damaged().first() + "'";
     }
 }

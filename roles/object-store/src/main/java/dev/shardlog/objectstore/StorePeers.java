@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.Fetched;
 import dev.shardlog.objectstore.StoreMessages.StoreFetch;
+import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
@@ -23,7 +24,6 @@ import java.util.stream.IntStream;
 /** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
 final class StorePeers {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration FETCH_PATIENCE = Duration.ofMillis(200);
 
     private final Loop loop;
     private final Network network;
@@ -105,48 +105,13 @@ final class StorePeers {
         return switch (request) {
             case StoreWrite write -> write.entries().getFirst().bulk();
             case StoreFetch fetch -> KeyVersion.isBulk(fetch.entry().key(), fetch.length());
+            case StoreSalvage salvage -> KeyVersion.isBulk(salvage.entry().key(), salvage.length());
             default -> false;
         };
     }
 
-    /** Reads from this node if it can, and else from another holder. One that fails or is slow is passed over. */
+    /** Reads part of an object from whichever holders have it sound. */
     CompletableFuture<Fetched> fetch(KeyVersion entry, int offset, int length) {
-        Fetch fetch = new Fetch(holders(List.of(entry.key())), new StoreFetch(entry, offset, length));
-        fetch.askNext();
-        return fetch.result;
-    }
-
-    private final class Fetch {
-        final CompletableFuture<Fetched> result = new CompletableFuture<>();
-        private final List<Integer> holders;
-        private final StoreFetch request;
-        private int asked;
-        private int failed;
-
-        Fetch(List<Integer> holders, StoreFetch request) {
-            this.holders = holders;
-            this.request = request;
-        }
-
-        void askNext() {
-            if (result.isDone() || asked == holders.size()) {
-                return;
-            }
-            Loop.Timer impatience = loop.schedule(FETCH_PATIENCE, this::askNext);
-            loop.when(
-                    call(holders.get(asked++), request),
-                    fetched -> {
-                        impatience.cancel();
-                        result.complete(fetched);
-                    },
-                    failure -> {
-                        impatience.cancel();
-                        if (++failed == holders.size()) {
-                            result.completeExceptionally(Failure.unknown("no node has a sound copy of '"
-                                    + request.entry().key() + "' now: " + failure.getMessage()));
-                        }
-                        askNext();
-                    });
-        }
+        return Fetch.start(loop, this, new StoreFetch(entry, offset, length));
     }
 }

@@ -10,6 +10,7 @@ import dev.shardlog.objectstore.StoreMessages.StoreAdopt;
 import dev.shardlog.objectstore.StoreMessages.StoreFetch;
 import dev.shardlog.objectstore.StoreMessages.StoreHello;
 import dev.shardlog.objectstore.StoreMessages.StoreLookup;
+import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.objectstore.StoreMessages.StoreScan;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Done;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -35,7 +37,7 @@ import java.util.function.Supplier;
  * <p>No new entry at or below the <b>floor</b> will ever appear here. It trails the clock by a pass.
  *
  * <p>The <b>horizon</b> is a version that every node's floor had passed before this node copied all that they held. So
- * a key that is missing here has no object at or below it, and tombstones that old can go.
+ * a key that the {@link Inventory} lacks has no object at or below it, and tombstones that old can go.
  */
 final class StoreReplica {
     private static final long MAX_PENDING_BYTES = 256 << 20;
@@ -65,6 +67,9 @@ final class StoreReplica {
         peers.serve(StoreLookup.class, this::lookUp);
         peers.serve(StoreScan.class, this::scan);
         peers.serve(StoreFetch.class, this::fetch);
+        peers.serve(
+                StoreSalvage.class,
+                salvage -> local.salvage(salvage.entry(), new Quorums.Range(salvage.offset(), salvage.length())));
     }
 
     Standing standing() {
@@ -105,49 +110,86 @@ final class StoreReplica {
         checkToken(write.token());
         long version = write.entries().getFirst().version();
         clock = Math.max(clock, version);
-        List<KeyVersion> lacking = lacking(write.entries());
+        List<KeyVersion> lacking = lackingContents(write.entries());
         if (!lacking.isEmpty() && version <= floor) {
             throw Failure.retryable("the write took too long to reach a node");
         }
-        return store(lacking, () -> local.add(lacking, write.contents())).thenApply(done -> checkToken(write.token()));
+        return store(lacking, () -> local.add(lacking, write.contents(), false))
+                .thenApply(done -> checkToken(write.token()));
     }
 
     private CompletableFuture<Done> adopt(StoreAdopt adopt) {
         checkToken(adopt.token());
-        List<KeyVersion> wanted = lacking(adopt.entries());
-        for (KeyVersion entry : wanted) {
+        List<KeyVersion> unknown = lacking(adopt.entries());
+        for (KeyVersion entry : unknown) {
             if (entry.live() && entry.version() <= local.horizon()) {
                 throw Failure.retryable("'" + entry.key() + "' has been deleted since");
             }
         }
-        return obtain(wanted).thenApply(done -> checkToken(adopt.token()));
+        return (adopt.needsContents() ? obtain(lackingContents(adopt.entries()), true) : learn(unknown, true))
+                .thenApply(done -> checkToken(adopt.token()));
     }
 
-    /** Stores these entries, or newer ones. Objects come from whichever holder has a sound copy. */
-    CompletableFuture<Done> obtain(List<KeyVersion> entries) {
+    /**
+     * Stores these entries, or newer ones. Objects come from whichever holders have sound parts of them.
+     *
+     * @param vital whether the objects lack a second copy, which may then use the disk's reserve
+     */
+    CompletableFuture<Done> obtain(List<KeyVersion> entries, boolean vital) {
+        return obtain(entries, entry -> obtainObject(entry, vital));
+    }
+
+    /** As {@link #obtain}, but of an object that has no sound copy or no room, it keeps the entry alone, for repair. */
+    CompletableFuture<Done> learn(List<KeyVersion> entries, boolean vital) {
+        return obtain(
+                entries,
+                entry -> obtainObject(entry, vital).exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    if (!Fetch.isLoss(failure) && !DiskSpace.isRefusal(failure)) {
+                        throw failure;
+                    }
+                    local.addHollow(entry);
+                    return Done.DONE;
+                }));
+    }
+
+    private CompletableFuture<Done> obtain(
+            List<KeyVersion> entries, Function<KeyVersion, CompletableFuture<Done>> forObject) {
         List<CompletableFuture<Done>> steps = new ArrayList<>();
         List<KeyVersion> tombstones = new ArrayList<>();
         for (KeyVersion entry : entries) {
             CompletableFuture<Done> underWay = pending.get(entry);
-            if (underWay != null) {
+            if (entry.live()) {
+                steps.add(forObject.apply(entry));
+            } else if (underWay != null) {
                 steps.add(underWay);
-            } else if (entry.live()) {
-                steps.add(store(List.of(entry), () -> copy(entry)));
             } else {
                 tombstones.add(entry);
             }
         }
-        steps.add(store(tombstones, () -> local.add(tombstones, new byte[0])));
+        steps.add(store(tombstones, () -> local.add(tombstones, new byte[0], true)));
         return Futures.all(steps).thenApply(all -> Done.DONE);
     }
 
-    private CompletableFuture<Done> copy(KeyVersion entry) {
+    private CompletableFuture<Done> obtainObject(KeyVersion entry, boolean lacksSecondCopy) {
+        CompletableFuture<Done> underWay = pending.get(entry);
+        if (underWay != null) {
+            return underWay;
+        }
+        boolean vital = lacksSecondCopy
+                || local.hasObjectFile(entry.key()); // One that replaces another needs no room for long.
+        return local.space().wouldRefuse(entry, vital)
+                ? CompletableFuture.failedFuture(DiskSpace.refusal())
+                : store(List.of(entry), () -> copy(entry, vital));
+    }
+
+    private CompletableFuture<Done> copy(KeyVersion entry, boolean vital) {
         return peers.fetch(entry, 0, entry.size()).thenCompose(fetched -> {
             KeyVersion newer = fetched.newer();
             if (newer == null) {
-                return local.add(List.of(entry), fetched.bytes());
+                return local.add(List.of(entry), fetched.bytes(), vital);
             }
-            return obtain(lacking(List.of(newer)));
+            return obtain(lackingContents(List.of(newer)), vital);
         });
     }
 
@@ -187,6 +229,12 @@ final class StoreReplica {
                 .toList();
     }
 
+    private List<KeyVersion> lackingContents(List<KeyVersion> entries) {
+        return entries.stream()
+                .filter(entry -> entry.newerThan(local.get(entry.key())) || local.isHollow(entry))
+                .toList();
+    }
+
     private CompletableFuture<Page> lookUp(StoreLookup lookup) {
         checkToken(lookup.token());
         if (!caughtUp) {
@@ -212,13 +260,18 @@ final class StoreReplica {
                 : List.of();
         return completedFuture(
                 Summary.digest(shared) == theirs.digest()
-                        ? new Page(standing(), settledFloor(), List.of(), false, true)
+                        ? new Page(standing(), settledFloor(), List.of(), hollow(shared), false, true)
                         : page(settledFloor(), scan.span(), shared));
     }
 
     private Page page(long settledFloor, Span span, List<KeyVersion> found) {
         boolean truncated = found.size() > span.limit();
-        return new Page(standing(), settledFloor, truncated ? found.subList(0, span.limit()) : found, truncated, false);
+        List<KeyVersion> entries = truncated ? found.subList(0, span.limit()) : found;
+        return new Page(standing(), settledFloor, entries, hollow(entries), truncated, false);
+    }
+
+    private List<String> hollow(List<KeyVersion> entries) {
+        return entries.stream().filter(local::isHollow).map(KeyVersion::key).toList();
     }
 
     private CompletableFuture<Fetched> fetch(StoreFetch fetch) {

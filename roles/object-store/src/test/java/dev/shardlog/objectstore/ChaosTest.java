@@ -17,17 +17,20 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random requests under random faults. {@code -Dseeds=N} runs more, and {@code -Dseed=N} starts from one. */
 class ChaosTest {
-    @Test
-    void everyHistoryIsLinearizableAndEveryObjectEndsWithAllItsCopies() {
+    @ParameterizedTest(name = "with disks that rot and fill: {0}")
+    @ValueSource(booleans = {false, true})
+    void everyHistoryIsLinearizableAndEveryObjectEndsWithAllItsCopies(boolean badDisks) {
         long first = Long.getLong("seed", 0);
         long answered = LongStream.range(first, first + Long.getLong("seeds", 60))
                 .parallel()
                 .map(seed -> {
                     try {
-                        return new Run(seed).play().answered;
+                        return new Run(seed, badDisks).play().answered;
                     } catch (AssertionError | RuntimeException failed) {
                         throw new AssertionError("seed " + seed + ": " + failed.getMessage(), failed);
                     }
@@ -39,8 +42,8 @@ class ChaosTest {
 
     @Test
     void aSeedReplays() {
-        assertThat(new Run(1).play().world.trace())
-                .isEqualTo(new Run(1).play().world.trace());
+        assertThat(new Run(1, true).play().world.trace())
+                .isEqualTo(new Run(1, true).play().world.trace());
     }
 
     private static final class Run {
@@ -49,6 +52,8 @@ class ChaosTest {
         long answered;
         private final RandomGenerator random;
         private final int count;
+        private final boolean badDisks;
+        private final Saboteur saboteur;
         private final Map<String, List<Op>> histories = new TreeMap<>();
         private final Map<Integer, SimDisk> saved = new TreeMap<>();
         private boolean stopping;
@@ -56,11 +61,13 @@ class ChaosTest {
         private long clock;
         private int lastLoser = -1;
 
-        Run(long seed) {
+        Run(long seed, boolean badDisks) {
+            this.badDisks = badDisks;
             count = new int[] {3, 3, 3, 3, 3, 4, 5, 1, 9}[(int) (seed % 9)];
             store = new SimStore(seed, count);
             world = store.world;
             random = world.random();
+            saboteur = new Saboteur(store);
             if (seed % 10 != 0) {
                 world.wires().skipEncoding();
             }
@@ -69,6 +76,9 @@ class ChaosTest {
         Run play() {
             world.wires().setChaos(new double[] {0, 0.002, 0.02}[random.nextInt(3)]);
             request();
+            if (badDisks) {
+                harmDisks();
+            }
             for (int fault = 0; fault < 25; fault++) {
                 world.runFor(millis(2000));
                 injectFault();
@@ -79,6 +89,13 @@ class ChaosTest {
             reviveAll();
             store.settle();
             histories.forEach(this::judge);
+            for (int node = 0; node < count; node++) {
+                assertThat(saboteur.unsoundFiles(node))
+                        .as("unsound files of node %d", node)
+                        .isEmpty();
+                assertThat(store.nodes[node].trouble()).isEmpty();
+                assertThat(store.nodes[node].problems()).isEmpty();
+            }
             return this;
         }
 
@@ -198,10 +215,37 @@ class ChaosTest {
             reviveAll();
         }
 
+        /** Runs beside the other faults, and often strikes several nodes at once. */
+        private void harmDisks() {
+            if (stopping) {
+                return;
+            }
+            world.after(millis(1200), this::harmDisks);
+            int node = random.nextInt(count);
+            switch (random.nextInt(12)) {
+                case 0 -> saboteur.strikeEveryCopy(node);
+                case 1 -> {
+                    for (int full = node; full < count; full += 1 + random.nextInt(2)) {
+                        SimDisk disk = store.disk(full);
+                        disk.setCapacity(disk.usedBytes() + random.nextInt(8000));
+                        world.after(millis(4000), () -> disk.setCapacity(Long.MAX_VALUE));
+                    }
+                }
+                default -> {
+                    for (int strikes = 1 + random.nextInt(6); strikes > 0; strikes--) {
+                        saboteur.strike(random.nextInt(count), isLastLossMadeGood() ? -1 : lastLoser);
+                    }
+                }
+            }
+        }
+
+        private boolean isLastLossMadeGood() {
+            return lastLoser < 0 || store.nodes[lastLoser].waitingFor().isEmpty();
+        }
+
         /** The promise covers one lost disk at a time, so the last one must have been made good. */
         private void loseDisk(int node) {
-            if (count == 1
-                    || (lastLoser >= 0 && !store.nodes[lastLoser].waitingFor().isEmpty())) {
+            if (count == 1 || !isLastLossMadeGood() || (badDisks && !saboteur.canSpare(node))) {
                 return;
             }
             lastLoser = node;

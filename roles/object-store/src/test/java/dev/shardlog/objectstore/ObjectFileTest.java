@@ -33,7 +33,7 @@ class ObjectFileTest {
 
     @Test
     void damageToAnyByteAndAnyTruncationIsNoticed() throws IOException {
-        ObjectFile file = ObjectFile.write(disk, "file", List.of(ENTRY), 3, "hello".getBytes(UTF_8));
+        ObjectFile file = ObjectFile.write(disk, "file", List.of(ENTRY), "hello".getBytes(UTF_8));
         int size = file.bodyAt() + file.bodyBytes();
         for (int at = 0; at < size; at++) {
             assertThat(file.isSound(disk)).isTrue();

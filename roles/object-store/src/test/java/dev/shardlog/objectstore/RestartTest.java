@@ -59,7 +59,7 @@ class RestartTest {
         assertThat(sheets()).hasSize(4);
         world.await(store.delete(0, KEYS));
         store.settle();
-        assertThat(disk.list()).containsExactly("store");
+        assertThat(disk.list()).containsExactly("spare", "store");
     }
 
     @Test

@@ -69,6 +69,16 @@ final class SimStore {
         }
     }
 
+    /** Cuts every node's power at once, starts them again, and gives them a minute. */
+    void powerCycle() {
+        Arrays.stream(hosts).forEach(SimNode::kill);
+        for (int node = 0; node < hosts.length; node++) {
+            disk(node).losePower();
+            restart(node, disk(node));
+        }
+        world.runFor(Duration.ofMinutes(1));
+    }
+
     boolean isWhole() {
         return Arrays.stream(hosts).allMatch(SimNode::alive)
                 && Arrays.stream(nodes).allMatch(node -> node.waitingFor().isEmpty());
