@@ -30,5 +30,10 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>netty-nio-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-host</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

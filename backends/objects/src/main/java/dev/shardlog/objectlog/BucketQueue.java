@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One lane of requests to the bucket. It runs a bounded number at once, and tries each a few times. */
 final class BucketQueue implements Bucket {
@@ -46,8 +47,8 @@ final class BucketQueue implements Bucket {
     }
 
     @Override
-    public CompletableFuture<Listing> list(String prefix, String startAfter) {
-        return submit(() -> bucket.list(prefix, startAfter));
+    public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
+        return submit(() -> bucket.page(prefix, startAfter, token));
     }
 
     @Override

@@ -22,9 +22,13 @@ final class BucketScans {
 
     BucketScan of(long incarnation) {
         BucketScan survey =
-                byIncarnation.computeIfAbsent(incarnation, key -> new BucketScan(context.loop(), store, fences, key));
+                byIncarnation.computeIfAbsent(incarnation, key -> new BucketScan(context, store, fences, key));
         survey.touch();
         return survey;
+    }
+
+    List<BucketScan> all() {
+        return List.copyOf(byIncarnation.values());
     }
 
     List<ObjectIndex> catalogs() {

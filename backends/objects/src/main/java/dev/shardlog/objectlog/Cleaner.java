@@ -39,13 +39,13 @@ final class Cleaner {
     private long sweptAtNs;
     private int sweeps;
 
-    Cleaner(ServiceContext context, BucketScans surveys) {
+    Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher) {
         this.context = context;
         this.loop = context.loop();
         this.surveys = surveys;
         this.store = context.lane(4);
         this.packs = new PackSweeper(context);
-        this.compactor = new Compactor(context, packs);
+        this.compactor = new Compactor(context, packs, fetcher);
     }
 
     void start() {
@@ -67,20 +67,23 @@ final class Cleaner {
     private CompletableFuture<?> deleteGarbage() {
         surveys.forgetIdle();
         List<CompletableFuture<Done>> deletes = new ArrayList<>();
-        for (ObjectIndex catalog : surveys.catalogs()) {
-            catalog.prune(context.registry(), loop.nowNs());
-            deletes.add(deleteGarbage(catalog));
+        for (BucketScan survey : surveys.all()) {
+            survey.catalog().prune(context.registry(), loop.nowNs());
+            deletes.add(deleteGarbage(survey)
+                    .thenCompose(done -> survey.catalog().hasGarbageFrom(survey.watermark())
+                            ? survey.raiseWatermark().thenCompose(raised -> deleteGarbage(survey))
+                            : Done.now()));
         }
         return Futures.all(deletes);
     }
 
-    private CompletableFuture<Done> deleteGarbage(ObjectIndex catalog) {
-        List<String> keys = catalog.garbage(KEYS_PER_DELETE);
+    private CompletableFuture<Done> deleteGarbage(BucketScan survey) {
+        List<String> keys = survey.catalog().garbage(survey.watermark(), KEYS_PER_DELETE);
         return keys.isEmpty()
                 ? Done.now()
                 : store.delete(keys).thenCompose(done -> {
-                    catalog.deleted(keys);
-                    return deleteGarbage(catalog);
+                    survey.catalog().deleted(keys);
+                    return deleteGarbage(survey);
                 });
     }
 
@@ -129,7 +132,7 @@ final class Cleaner {
         });
     }
 
-    /** One unreadable object must not keep the other incarnations from being swept. */
+    /** One incarnation that cannot be listed must not keep the others from being swept. */
     private CompletableFuture<Done> survey(long incarnation) {
         return surveys.of(incarnation).refresh().exceptionally(error -> {
             LOG.warn(

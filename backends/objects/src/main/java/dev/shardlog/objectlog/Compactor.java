@@ -1,6 +1,10 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.objectlog.PackDraft.Source;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -8,7 +12,9 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,23 +39,36 @@ final class Compactor {
     /** A service stores at most one pack in the time of this many uploads. */
     private static final int FLUSHES_PER_PACK = 8;
 
+    private static final Duration LISTING_PAUSE = Duration.ofSeconds(1);
+
     private final ServiceContext context;
     private final Loop loop;
     private final BucketQueue reads;
     private final BucketQueue writes;
     private final PackSweeper sweeper;
+    private final PackFinder packs;
+    private final Fetcher fetcher;
+
+    /** The copies that could not be read lately. Packs use another copy, or leave the run where it is. */
+    private final Map<Extent, Long> failedAtNs = new HashMap<>();
+
     private int nextShard;
 
-    Compactor(ServiceContext context, PackSweeper sweeper) {
+    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher) {
         this.context = context;
         this.loop = context.loop();
         this.reads = context.lane(32);
         this.writes = context.lane(2);
         this.sweeper = sweeper;
+        this.packs = new PackFinder(reads);
+        this.fetcher = fetcher;
     }
 
     /** Packs what is due, up to the memory of one round. It gives the number of packs stored, and never fails. */
     CompletableFuture<Integer> round(ObjectIndex catalog) {
+        failedAtNs
+                .values()
+                .removeIf(sinceNs -> loop.hasElapsed(sinceNs, context.tuning().sweepEvery()));
         List<PackDraft> drafts = plan(catalog);
         Map<String, PackDraft> byKey = new LinkedHashMap<>();
         Map<Long, List<Source>> byObject = new TreeMap<>();
@@ -64,7 +83,7 @@ final class Compactor {
         Duration pace = Duration.ofNanos(
                 context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_PACK * drafts.size());
         return Futures.all(byObject.values().stream()
-                        .map(sources -> copy(sources, missing))
+                        .map(sources -> copy(catalog, sources, missing))
                         .toList())
                 .thenCompose(copied -> {
                     catalog.forget(missing);
@@ -94,7 +113,8 @@ final class Compactor {
             catalog.endedAtNs()
                     .subMap(new SegmentId(shard, 0, 0), new SegmentId(shard + 1, 0, 0))
                     .keySet()
-                    .forEach(segment -> draft.add(segment, catalog.extents(segment)));
+                    .forEach(segment ->
+                            draft.add(segment, catalog.extents(segment), copy -> !failedAtNs.containsKey(copy)));
             if (draft.bytes() > 0) {
                 drafts.add(draft);
                 bytes += draft.bytes();
@@ -104,7 +124,7 @@ final class Compactor {
         return drafts;
     }
 
-    private CompletableFuture<Done> copy(List<Source> sources, List<StoredObject> missing) {
+    private CompletableFuture<Done> copy(ObjectIndex catalog, List<Source> sources, List<StoredObject> missing) {
         StoredObject object = sources.getFirst().extent().object();
         int from =
                 sources.stream().mapToInt(source -> source.extent().at()).min().orElseThrow();
@@ -112,32 +132,77 @@ final class Compactor {
                 .mapToInt(source -> source.extent().at() + source.extent().bytes())
                 .max()
                 .orElseThrow();
-        return reads.get(object.key, from, to - from)
-                .thenApply(range -> {
-                    range.ifPresentOrElse(
-                            bytes -> sources.forEach(source -> source.draft()
-                                    .copy(source, bytes, source.extent().at() - from)),
-                            () -> missing.add(object));
-                    return Done.DONE;
-                })
-                .exceptionally(error -> {
-                    LOG.debug(
-                            "cannot compact {}: {}",
-                            object.key,
-                            Failure.of(error).getMessage());
-                    return Done.DONE;
+        return reads.get(object.key, from, to - from).handle((range, error) -> {
+            if (error != null) {
+                sources.forEach(source -> setAside(source, Failure.of(error)));
+            } else if (range.isEmpty()) {
+                missing.add(object);
+                sources.forEach(source -> setAside(source, Failure.unknown("it is gone")));
+            } else {
+                sources.forEach(
+                        source -> copy(catalog, source, range.get(), source.extent().at() - from));
+            }
+            return Done.DONE;
+        });
+    }
+
+    private void copy(ObjectIndex catalog, Source source, byte[] range, int at) {
+        try {
+            source.draft().copy(source, range, at);
+        } catch (Failure damage) {
+            setAside(source, damage);
+            loop.detach(releaseIfPacked(catalog, source.segment(), source.extent()));
+        }
+    }
+
+    /** A damaged copy can outlive the sound one that an earlier pack was made from. */
+    private CompletableFuture<?> releaseIfPacked(ObjectIndex catalog, SegmentId segment, Extent damaged) {
+        ReadUploads read = new ReadUploads(catalog.incarnation(), segment, damaged.offset(), damaged.next(), 1);
+        return packs.findAll(read)
+                .thenCompose(copies -> Futures.all(copies.stream()
+                        .map(copy -> fetcher.fetchSound(segment, copy, damaged.offset()))
+                        .toList()))
+                .thenAccept(copies -> {
+                    if (copies.stream()
+                            .anyMatch(blocks -> !blocks.isEmpty() && blocks.getLast().nextOffset() >= damaged.next())) {
+                        catalog.release(segment, damaged::equals);
+                    }
                 });
     }
 
+    private void setAside(Source source, Failure why) {
+        LOG.debug("cannot compact {}: {}", source.extent().object().key, why.getMessage());
+        failedAtNs.put(source.extent(), loop.nowNs());
+    }
+
+    /** The old copies are given up only once any reader would find the pack, and it has been read back whole. */
     private CompletableFuture<Boolean> store(ObjectIndex catalog, String key, PackDraft draft) {
-        return writes.put(key, draft.contents()).handle((done, error) -> {
-            sweeper.watch(draft.sources().getLast().segment());
-            if (error != null) {
-                LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
-                return false;
-            }
-            draft.releaseFrom(catalog);
-            return true;
-        });
+        return writes.put(key, draft.contents())
+                .thenCompose(done -> awaitListing(key))
+                .thenCompose(done -> writes.get(key))
+                .thenCompose(stored -> stored.isPresent() && Arrays.equals(stored.get(), draft.contents())
+                        ? completedFuture(true)
+                        : writes.delete(List.of(key)).thenApply(done -> false))
+                .handle((sound, error) -> {
+                    sweeper.watch(draft.sources().getLast().segment());
+                    if (error != null) {
+                        LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
+                        return false;
+                    }
+                    if (sound) {
+                        draft.releaseFrom(catalog);
+                    }
+                    return sound;
+                });
+    }
+
+    /** It also ends if the pack has gone. */
+    private CompletableFuture<Done> awaitListing(String key) {
+        return reads.isListed(key)
+                .thenCompose(listed -> listed
+                        ? Done.now()
+                        : loop.sleep(LISTING_PAUSE)
+                                .thenCompose(done -> reads.get(key, 0, 1))
+                                .thenCompose(start -> start.isEmpty() ? Done.now() : awaitListing(key)));
     }
 }

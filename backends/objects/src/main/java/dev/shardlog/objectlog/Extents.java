@@ -17,11 +17,11 @@ import java.util.function.Predicate;
  */
 final class Extents {
     /** The blocks from {@code offset} up to {@code next}, which take {@code bytes} from {@code at} in an object. */
-    record Extent(long offset, long next, StoredObject object, int at, int bytes) {
+    record Extent(long offset, long next, StoredObject object, int at, int bytes, boolean firstSend) {
         /** The two as one, if {@code right} lies directly after this one in the same object. */
         Optional<Extent> joinedTo(Extent right) {
             return object.equals(right.object) && at + bytes == right.at
-                    ? Optional.of(new Extent(offset, right.next, object, at, bytes + right.bytes))
+                    ? Optional.of(new Extent(offset, right.next, object, at, bytes + right.bytes, firstSend))
                     : Optional.empty();
         }
     }
@@ -35,7 +35,7 @@ final class Extents {
         for (Table.Run run : table.runs()) {
             Extents extents = bySegment.computeIfAbsent(run.segment(), id -> new Extents());
             int place = extents.countUpTo(object.sequence % 2 == 0 ? run.offset() - 1 : run.offset());
-            extents.sorted.add(place, new Extent(run.offset(), run.next(), object, at, run.bytes()));
+            extents.sorted.add(place, new Extent(run.offset(), run.next(), object, at, run.bytes(), run.firstSend()));
             extents.confirmed = Math.max(extents.confirmed, run.confirmed());
             at += run.bytes();
         }
@@ -59,6 +59,24 @@ final class Extents {
             }
         }
         return tail;
+    }
+
+    /** No object up to this sequence holds a block beyond the {@link #tail}, read or not; -1 if nothing shows that. */
+    long nothingBeyondTailUpTo() {
+        long tail = tail();
+        return sorted.stream()
+                .filter(extent -> extent.firstSend() && extent.offset() < tail)
+                .mapToLong(extent -> extent.object().sequence)
+                .max()
+                .orElse(-1);
+    }
+
+    /** Every copy of the run that covers an offset. */
+    List<Extent> covering(long offset) {
+        int last = countUpTo(offset) - 1;
+        return last < 0 || sorted.get(last).next() <= offset
+                ? List.of()
+                : List.copyOf(sorted.subList(countUpTo(sorted.get(last).offset() - 1), last + 1));
     }
 
     /**

@@ -10,8 +10,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The permanent fence against an incarnation, which is kept in two places.
  *
- * <p>A sealer stores both, and only then lists. An uploader stores its object, and only then checks either. If that
- * check finds no fence, the sealer's listing had not begun, so it will show the object.
+ * <p>A sealer stores both, and only then scans. An uploader stores its object, and only then checks either. If that
+ * check finds no fence, the sealer's scan had not begun, so it will find the object.
  */
 final class Fences {
     private static final byte[] CONTENTS = {'S', 'L', 'F', 'N', 0, 0, 0, 1};

@@ -95,6 +95,31 @@ final class Fetcher {
                 .thenApply(range -> range.map(bytes -> blocks(segment, extent, bytes, 0)));
     }
 
+    /** The sound blocks of one copy of a run, from the one that covers an offset. There are none if that one is not. */
+    CompletableFuture<List<Block>> fetchSound(SegmentId segment, Extent copy, long offset) {
+        return store.get(copy.object().key, copy.at(), copy.bytes())
+                .thenApply(range ->
+                        range.map(bytes -> soundBlocks(segment, offset, bytes)).orElse(List.of()));
+    }
+
+    private static List<Block> soundBlocks(SegmentId segment, long offset, byte[] run) {
+        List<Block> blocks = new ArrayList<>();
+        long wanted = offset;
+        int at = 0;
+        while (run.length - at >= Block.HEADER_BYTES) {
+            Block block = Block.parse(run, at, run.length);
+            if (block != null
+                    && block.segment().equals(segment)
+                    && block.offset() <= wanted
+                    && wanted < block.nextOffset()) {
+                blocks.add(block);
+                wanted = block.nextOffset();
+            }
+            at += block == null ? 1 : block.size();
+        }
+        return blocks;
+    }
+
     private static byte[] slice(byte[] object, Extent extent) {
         return Arrays.copyOfRange(object, Math.min(extent.at(), object.length), extent.at() + extent.bytes());
     }

@@ -26,8 +26,7 @@ import java.util.function.Predicate;
 
 /** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
 public final class ObjectBackend implements Backend {
-
-    private static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
+    static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
     private static final int SERVICES_TRIED = 3;
 
     private final Loop loop;

@@ -10,9 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What is known of one incarnation's shared objects. It covers only what is neither dead nor packed, so it does not
@@ -24,7 +27,9 @@ final class ObjectIndex {
     private final NavigableMap<SegmentId, Extents> segments = new TreeMap<>();
     private final NavigableMap<String, Keys.Directory> directories = new TreeMap<>();
     private final NavigableMap<SegmentId, Long> endedAtNs = new TreeMap<>();
-    private final Set<String> garbage = new LinkedHashSet<>();
+    private final NavigableSet<Long> garbage = new TreeSet<>();
+    private final Set<String> emptyDirectories = new LinkedHashSet<>();
+    private long highestSequence = -1;
 
     ObjectIndex(long incarnation) {
         this.incarnation = incarnation;
@@ -35,14 +40,28 @@ final class ObjectIndex {
     }
 
     boolean isEmpty() {
-        return objects.isEmpty() && directories.isEmpty() && garbage.isEmpty();
+        return objects.isEmpty() && directories.isEmpty() && garbage.isEmpty() && emptyDirectories.isEmpty();
     }
 
     boolean knows(long sequence) {
-        return objects.containsKey(sequence) || garbage.contains(Keys.shared(incarnation, sequence));
+        return objects.containsKey(sequence) || garbage.contains(sequence);
+    }
+
+    boolean knows(Keys.Directory directory) {
+        return directories.containsKey(directory.key()) || emptyDirectories.contains(directory.key());
+    }
+
+    /** The highest that was ever added, or -1. */
+    long highestSequence() {
+        return highestSequence;
     }
 
     StoredObject add(Table table) {
+        highestSequence = Math.max(highestSequence, table.sequence());
+        if (table.runs().isEmpty()) {
+            garbage.add(table.sequence());
+            return new StoredObject(Keys.shared(incarnation, table.sequence()), table);
+        }
         return objects.computeIfAbsent(table.sequence(), sequence -> {
             StoredObject object = new StoredObject(Keys.shared(incarnation, sequence), table);
             object.neededRuns = table.runs().size();
@@ -82,7 +101,7 @@ final class ObjectIndex {
         for (Keys.Directory directory : List.copyOf(directories.values())) {
             if (objects.subMap(directory.first(), true, directory.last(), true).isEmpty()) {
                 directories.remove(directory.key());
-                garbage.add(directory.key());
+                emptyDirectories.add(directory.key());
             }
         }
     }
@@ -94,7 +113,7 @@ final class ObjectIndex {
             StoredObject object = extent.object();
             if (--object.neededRuns == 0) {
                 objects.remove(object.sequence);
-                garbage.add(object.key);
+                garbage.add(object.sequence);
             }
         });
         dropIfEmpty(segment);
@@ -107,28 +126,38 @@ final class ObjectIndex {
         }
     }
 
-    /** Forgets objects that the store no longer has. */
+    /** Forgets objects that the store no longer has. Those of open segments are lost, and still count for their tails. */
     void forget(Collection<StoredObject> missing) {
-        Set<Long> gone = new HashSet<>();
-        for (StoredObject object : missing) {
-            if (objects.remove(object.sequence, object)) {
-                gone.add(object.sequence);
+        if (missing.isEmpty()) {
+            return;
+        }
+        Set<StoredObject> gone = new HashSet<>(missing);
+        segments.forEach((segment, extents) -> {
+            if (!endedAtNs.containsKey(segment)) {
+                extents.all().forEach(extent -> gone.remove(extent.object()));
             }
-        }
-        if (!gone.isEmpty()) {
-            segments.values()
-                    .forEach(extents ->
-                            extents.removeIf(extent -> gone.contains(extent.object().sequence), extent -> {}));
-            List.copyOf(segments.keySet()).forEach(this::dropIfEmpty);
-        }
+        });
+        gone.forEach(object -> objects.remove(object.sequence, object));
+        segments.values().forEach(extents -> extents.removeIf(extent -> gone.contains(extent.object()), extent -> {}));
+        List.copyOf(segments.keySet()).forEach(this::dropIfEmpty);
     }
 
     /** Keys that may be deleted. */
-    List<String> garbage(int limit) {
-        return garbage.stream().limit(limit).toList();
+    List<String> garbage(long watermark, int limit) {
+        return Stream.concat(
+                        garbage.headSet(watermark).stream().map(sequence -> Keys.shared(incarnation, sequence)),
+                        emptyDirectories.stream())
+                .limit(limit)
+                .toList();
+    }
+
+    /** Whether some objects wait only for a higher watermark. */
+    boolean hasGarbageFrom(long watermark) {
+        return garbage.ceiling(watermark) != null;
     }
 
     void deleted(List<String> keys) {
-        keys.forEach(garbage::remove);
+        keys.forEach(
+                key -> Keys.parseSequence(key).ifPresentOrElse(garbage::remove, () -> emptyDirectories.remove(key)));
     }
 }

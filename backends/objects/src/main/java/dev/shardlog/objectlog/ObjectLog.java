@@ -14,22 +14,29 @@ import dev.shardlog.objectlog.ServiceMessages.SealUploads;
 import dev.shardlog.objectlog.ServiceMessages.Tail;
 import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The object-log service. It serves from when it is made until its loop stops. */
 public final class ObjectLog {
+    /** How often a service's {@link dev.shardlog.bucket.CheckedBucket} should try the store out. */
+    public static final Duration TRIAL_PERIOD = Duration.ofSeconds(20);
+
     private static final Logger LOG = LoggerFactory.getLogger(ObjectLog.class);
     private static final Duration TICK = Duration.ofMillis(250);
-    private static final Condition STALLED = new Condition("the object store to take an upload", Map.of());
+    private static final String STALLED = "the object store to take an upload";
 
     /** Reads have their own lane, so that they leave connections for uploads. */
     private static final int PARALLEL_READS = 128;
@@ -41,6 +48,7 @@ public final class ObjectLog {
     private final Fences fences;
     private final BucketScans surveys;
     private final Fetcher fetcher;
+    private final Losses losses;
     private UploadIntake intake;
 
     /** The bucket must be this backend's alone. */
@@ -52,17 +60,43 @@ public final class ObjectLog {
         surveys = new BucketScans(context, fences);
         BucketQueue reads = context.lane(PARALLEL_READS);
         fetcher = new Fetcher(context, reads);
+        losses = new Losses(context);
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
         network.serve(SealUploads.class, this::seal);
-        network.serve(ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads))::read);
-        network.serve(ProbeUploader.class, probe -> completedFuture(new Pulse(intake().isStalled())));
-        new Cleaner(context, surveys).start();
+        network.serve(
+                ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses)::read);
+        network.serve(ProbeUploader.class, probe -> pulse());
+        new Cleaner(context, surveys, fetcher).start();
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
-            presence.report(intake().isStalled() ? STALLED : Condition.READY);
+            presence.report(new Condition(intake().isStalled() ? STALLED : "", Map.of(), losses.problems()));
         });
+    }
+
+    /**
+     * The prefixes of which one has a key in any bucket that holds these segments. Only open ones are asked for if there
+     * are any, since a bucket without them would give their positions again.
+     */
+    public static List<String> tracesOf(List<Registry.Linked> stored) {
+        List<Registry.Linked> open = stored.stream()
+                .filter(segment -> segment.fate() instanceof Fate.Open)
+                .toList();
+        Stream<String> shared = (open.isEmpty() ? stored : open)
+                .stream()
+                        .map(segment -> Keys.log(
+                                segment.placement().holders().getFirst().incarnation()))
+                        .distinct();
+        return (stored.isEmpty() || !open.isEmpty() ? shared : Stream.concat(Stream.of(Keys.PACKS), shared)).toList();
+    }
+
+    /** A service with the wrong bucket looks dead to its clients, so that they neither write nor seal there. */
+    private CompletableFuture<Pulse> pulse() {
+        if (context.bucket().isRefused()) {
+            throw Failure.retryable(context.presence().name() + " cannot use its bucket");
+        }
+        return completedFuture(new Pulse(intake().isStalled()));
     }
 
     /** The current incarnation's. The node also gets a new incarnation when an operator declares it lost. */
@@ -114,6 +148,16 @@ public final class ObjectLog {
     }
 
     private CompletableFuture<Tail> sealByFence(SealUploads request) {
+        return recover(request).whenComplete((tail, error) -> {
+            if (error != null) {
+                losses.note(
+                        request.segment(),
+                        () -> recordedTail(request.segment()).isPresent() ? Done.now() : recover(request));
+            }
+        });
+    }
+
+    private CompletableFuture<Tail> recover(SealUploads request) {
         SegmentId segment = request.segment();
         // A segment that ends meanwhile may lose its shared objects, so its record takes precedence.
         return surveys.of(request.incarnation())

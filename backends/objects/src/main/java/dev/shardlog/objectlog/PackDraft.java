@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A pack in the making: runs of one shard's ended segments, in order, each once. */
 final class PackDraft {
@@ -45,14 +46,14 @@ final class PackDraft {
         return sources;
     }
 
-    /** Takes as much of a segment as fits. */
-    void add(SegmentId segment, Extents extents) {
+    /** Takes as much of a segment as fits, from the first copy of each run that is {@code usable}. */
+    void add(SegmentId segment, Extents extents, Predicate<Extent> usable) {
         for (Extent extent : extents.all()) {
             Table.Run last = runs.isEmpty() || !runs.getLast().segment().equals(segment) ? null : runs.getLast();
             if (isFull()) {
                 return;
             }
-            if (last != null && extent.offset() < last.next()) {
+            if ((last != null && extent.offset() < last.next()) || !usable.test(extent)) {
                 continue;
             }
             if (last != null && extent.offset() == last.next() && last.bytes() < RUN_BYTES) {

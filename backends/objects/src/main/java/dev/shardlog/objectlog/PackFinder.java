@@ -2,20 +2,28 @@ package dev.shardlog.objectlog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds packed blocks. The store's own key order is the index: one listing names the pack, and one read gets its table.
  */
 final class PackFinder {
+    private static final Logger LOG = LoggerFactory.getLogger(PackFinder.class);
     private static final int SHARDS_KEPT = 1024;
     private static final int PACKS_KEPT_PER_SHARD = 3;
 
@@ -39,6 +47,33 @@ final class PackFinder {
         return search(read, Keys.packsUpTo(read.segment(), read.offset()));
     }
 
+    /** The run that covers the read's offset, in every pack whose table can be had. */
+    CompletableFuture<List<Extent>> findAll(ServiceMessages.ReadUploads read) {
+        return store.listAll(Keys.packs(read.segment().shard()), Keys.packsUpTo(read.segment(), read.offset()))
+                .thenCompose(items -> Futures.all(candidates(items, read)
+                        .map(key -> fetchTable(key)
+                                .thenApply(table -> table.map(
+                                                found -> bySegment(key, found).get(read.segment()))
+                                        .map(extents -> extents.covering(read.offset()))
+                                        .orElse(List.of()))
+                                .exceptionally(error -> {
+                                    LOG.debug(
+                                            "cannot read {}: {}",
+                                            key,
+                                            Failure.of(error).getMessage());
+                                    return List.of();
+                                }))
+                        .toList()))
+                .thenApply(copies -> copies.stream().flatMap(List::stream).toList());
+    }
+
+    private static Stream<String> candidates(List<Bucket.Item> items, ServiceMessages.ReadUploads read) {
+        return items.stream()
+                .flatMap(item -> Keys.parsePack(item.key()).stream())
+                .filter(pack -> pack.mayHold(read.segment(), read.offset()))
+                .map(Keys.Pack::key);
+    }
+
     void forget(int shard) {
         tables.remove(shard);
     }
@@ -46,17 +81,14 @@ final class PackFinder {
     /** Packs overlap only after a crash or a race, so the first key is nearly always the one. */
     private CompletableFuture<Optional<Extent>> search(ServiceMessages.ReadUploads read, String startAfter) {
         return store.list(Keys.packs(read.segment().shard()), startAfter).thenCompose(page -> {
-            Optional<Keys.Pack> candidate = page.items().stream()
-                    .flatMap(item -> Keys.parsePack(item.key()).stream())
-                    .filter(pack -> pack.mayHold(read.segment(), read.offset()))
-                    .findFirst();
+            Optional<String> candidate = candidates(page.items(), read).findFirst();
             if (candidate.isEmpty()) {
                 return page.truncated()
                         ? search(read, page.items().getLast().key())
                         : completedFuture(Optional.empty());
             }
-            String key = candidate.get().key();
-            return Table.fetch(store, key).thenCompose(table -> {
+            String key = candidate.get();
+            return fetchTable(key).thenCompose(table -> {
                 Optional<Extent> range =
                         table.flatMap(found -> range(keep(read.segment().shard(), key, found), read));
                 return range.isPresent() ? completedFuture(range) : search(read, key);
@@ -64,9 +96,21 @@ final class PackFinder {
         });
     }
 
-    private Map<SegmentId, Extents> keep(int shard, String key, Table table) {
+    private CompletableFuture<Optional<Table>> fetchTable(String key) {
+        return Table.fetchStart(store, key)
+                .thenCompose(start -> start.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : Table.fetchRest(store, key, 0, start.get()));
+    }
+
+    private static Map<SegmentId, Extents> bySegment(String key, Table table) {
         Map<SegmentId, Extents> bySegment = new HashMap<>();
         Extents.file(table, new StoredObject(key, table), bySegment);
+        return bySegment;
+    }
+
+    private Map<SegmentId, Extents> keep(int shard, String key, Table table) {
+        Map<SegmentId, Extents> bySegment = bySegment(key, table);
         Deque<Map<SegmentId, Extents>> kept = tablesOf(shard);
         kept.addFirst(bySegment);
         if (kept.size() > PACKS_KEPT_PER_SHARD) {

@@ -50,6 +50,11 @@ final class Reachability {
         return gone;
     }
 
+    /** Notes that a call failed, so that a probe should follow. */
+    void doubt() {
+        quietTicks = Math.max(quietTicks, 1);
+    }
+
     /** Whether a probe is still to be answered, or the service is to be watched until it is well. */
     boolean needsProbing() {
         return quietTicks > 0 || !isWell();

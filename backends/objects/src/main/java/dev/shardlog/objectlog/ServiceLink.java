@@ -128,7 +128,10 @@ final class ServiceLink {
         CompletableFuture<R> result = new CompletableFuture<>();
         Consumer<Failure> abort = result::completeExceptionally;
         calls.add(abort);
-        loop.when(network.call(address, request, timeout), result::complete, abort);
+        loop.when(network.call(address, request, timeout), result::complete, failure -> {
+            reachability.doubt();
+            abort.accept(failure);
+        });
         return result.whenComplete((answer, error) -> calls.remove(abort));
     }
 

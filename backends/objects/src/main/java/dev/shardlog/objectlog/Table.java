@@ -24,11 +24,13 @@ import java.util.concurrent.CompletableFuture;
  * | shard | epoch | number | offset | next | confirmed | bytes |
  * </pre>
  *
- * A directory is a row of tables with no blocks between them.
+ * Since version 2, the top bit of {@code bytes} says that the run is sent for the first time. A directory is a row of tables with no blocks between them.
  */
 record Table(long sequence, List<Run> runs) {
     private static final int MAGIC = 0x534c4f42; // "SLOB"
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int RUNS_AT = 20;
+    private static final int FIRST_SEND = 1 << 31;
     private static final int FIXED_BYTES = 24;
     private static final int RUN_BYTES = 40;
     private static final int MAX_RUNS = 1 << 24;
@@ -40,12 +42,21 @@ record Table(long sequence, List<Run> runs) {
      * Consecutive blocks of one segment, from {@code offset} up to {@code next}.
      *
      * @param confirmed the segment's confirmed tail when the object was made, which shows if an earlier one is lost
+     * @param firstSend whether it is known that no earlier object holds this run, or any later one of the segment
      */
-    record Run(SegmentId segment, long offset, long next, long confirmed, int bytes) {}
+    record Run(SegmentId segment, long offset, long next, long confirmed, int bytes, boolean firstSend) {
+        Run(SegmentId segment, long offset, long next, long confirmed, int bytes) {
+            this(segment, offset, next, confirmed, bytes, false);
+        }
+    }
+
+    static int bytesFor(int runs) {
+        return FIXED_BYTES + RUN_BYTES * runs;
+    }
 
     /** The size of the table alone. */
     int bytes() {
-        return FIXED_BYTES + RUN_BYTES * runs.size();
+        return bytesFor(runs.size());
     }
 
     int objectBytes() {
@@ -67,7 +78,7 @@ record Table(long sequence, List<Run> runs) {
             out.putLong(run.offset())
                     .putLong(run.next())
                     .putLong(run.confirmed())
-                    .putInt(run.bytes());
+                    .putInt(run.bytes() | (run.firstSend() ? FIRST_SEND : 0));
         }
         out.putInt(Bytes.crc32c(out.array(), 0, out.position()));
         return out.array();
@@ -83,22 +94,34 @@ record Table(long sequence, List<Run> runs) {
         ByteBuffer in = ByteBuffer.wrap(array).position(at + 8);
         int count = in.getInt();
         long sequence = in.getLong();
-        List<Run> runs = new ArrayList<>(count);
+        List<Run> runs = uncheckedRuns(array, at, count);
         long objectBytes = (long) checked + Integer.BYTES;
-        for (int i = 0; i < count; i++) {
-            SegmentId segment = new SegmentId(in.getInt(), in.getInt(), in.getInt());
-            Run run = new Run(segment, in.getLong(), in.getLong(), in.getLong(), in.getInt());
+        for (Run run : runs) {
             objectBytes += run.bytes();
-            if (segment.shard() < 0
+            if (run.segment().shard() < 0
                     || run.offset() < 0
                     || run.next() <= run.offset()
                     || run.bytes() < Block.HEADER_BYTES
                     || objectBytes > Integer.MAX_VALUE) {
                 throw Failure.unknown("an object's table holds an impossible run");
             }
-            runs.add(run);
         }
         return new Table(sequence, runs);
+    }
+
+    /** Reads so many entries of the table at {@code at}, whatever they say. */
+    static List<Run> uncheckedRuns(byte[] array, int at, int count) {
+        ByteBuffer in = ByteBuffer.wrap(array).position(at + RUNS_AT);
+        List<Run> runs = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            SegmentId segment = new SegmentId(in.getInt(), in.getInt(), in.getInt());
+            long offset = in.getLong();
+            long next = in.getLong();
+            long confirmed = in.getLong();
+            int bytes = in.getInt();
+            runs.add(new Run(segment, offset, next, confirmed, bytes & ~FIRST_SEND, (bytes & FIRST_SEND) != 0));
+        }
+        return runs;
     }
 
     static byte[] joinDirectory(List<Table> tables) {
@@ -116,13 +139,28 @@ record Table(long sequence, List<Run> runs) {
         return tables;
     }
 
-    /** The table of a stored object, or empty if the object is gone. */
-    static CompletableFuture<Optional<Table>> fetch(BucketQueue store, String key) {
-        return store.get(key, 0, FIRST_READ_BYTES)
-                .thenCompose(start -> start.isPresent() && sizeAt(start.get(), 0) > FIRST_READ_BYTES
-                        ? store.get(key, 0, sizeAt(start.get(), 0))
-                        : completedFuture(start))
-                .thenApply(start -> start.map(bytes -> parse(bytes, 0)));
+    /** The first bytes of a stored object, or empty if it is gone. */
+    static CompletableFuture<Optional<byte[]>> fetchStart(BucketQueue store, String key) {
+        return store.get(key, 0, FIRST_READ_BYTES);
+    }
+
+    /**
+     * The table of an object that starts so, or empty if the object has gone since.
+     *
+     * @param sequence what the table gets if it is damaged, and has to be rebuilt
+     */
+    static CompletableFuture<Optional<Table>> fetchRest(BucketQueue store, String key, long sequence, byte[] start) {
+        return completedFuture(start)
+                .thenCompose(bytes -> sizeAt(bytes, 0) > FIRST_READ_BYTES
+                        ? store.get(key, 0, sizeAt(bytes, 0))
+                        : completedFuture(Optional.of(bytes)))
+                .thenApply(found -> found.map(bytes -> parse(bytes, 0)))
+                .exceptionallyCompose(error -> {
+                    Failure damage = Failure.of(error);
+                    return store.get(key)
+                            .thenApply(found -> found.map(
+                                    whole -> TableRepair.of(sequence, whole).orElseThrow(() -> damage)));
+                });
     }
 
     private static int sizeAt(byte[] array, int at) {
@@ -131,9 +169,9 @@ record Table(long sequence, List<Run> runs) {
         }
         int version = Bytes.getInt(array, at + 4);
         int count = Bytes.getInt(array, at + 8);
-        if (version != VERSION || count < 0 || count > MAX_RUNS) {
+        if (version < 1 || version > VERSION || count < 0 || count > MAX_RUNS) {
             throw Failure.unknown("an object's table is damaged, or of the unknown version " + version);
         }
-        return FIXED_BYTES + RUN_BYTES * count;
+        return bytesFor(count);
     }
 }

@@ -22,13 +22,15 @@ final class UploadBatch {
             return blocks.getLast().nextOffset();
         }
 
-        Table.Run run() {
+        /** Notes that the part leaves in an object, and describes it for that object's table. */
+        Table.Run send() {
             return new Table.Run(
                     segment.id(),
                     offset(),
                     next(),
                     segment.confirmed(),
-                    blocks.stream().mapToInt(Block::size).sum());
+                    blocks.stream().mapToInt(Block::size).sum(),
+                    segment.send(offset(), next()));
         }
     }
 

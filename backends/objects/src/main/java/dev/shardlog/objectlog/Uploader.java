@@ -1,5 +1,6 @@
 package dev.shardlog.objectlog;
 
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
@@ -53,6 +54,8 @@ final class Uploader {
     private long uploadingBytes;
     private int uploads;
     private long nextSequence;
+    private long highestStored = -1;
+    private long fillerAtNs;
     private long nextFlushNs;
     private long budgetAllowsNs;
     private Loop.@Nullable Timer flushTimer;
@@ -73,6 +76,7 @@ final class Uploader {
         this.listener = listener;
         this.nextFlushNs = loop.nowNs();
         this.budgetAllowsNs = nextFlushNs;
+        this.fillerAtNs = nextFlushNs;
         this.hedging = new Hedging(tuning, nextFlushNs);
     }
 
@@ -123,7 +127,31 @@ final class Uploader {
     }
 
     private boolean hasRoom() {
-        return uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes();
+        return uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes() && nextSequence < lastInReach();
+    }
+
+    /** A search for unlisted objects would not find one beyond this sequence. */
+    private long lastInReach() {
+        return highestStored + Watermarks.STRIDE;
+    }
+
+    /** The last sequence in reach goes to an empty object, since that can be put again and again until it is stored. */
+    private void putFillerIfOutOfReach() {
+        if (nextSequence < lastInReach() || loop.nowNs() - fillerAtNs < MAX_BACKOFF_NS) {
+            return;
+        }
+        fillerAtNs = loop.nowNs();
+        Table empty = new Table(lastInReach(), List.of());
+        nextSequence = empty.sequence() + 1;
+        loop.when(
+                context.bucket().put(Keys.shared(catalog.incarnation(), empty.sequence()), empty.allocateObject()),
+                done -> stored(empty),
+                failure -> {});
+    }
+
+    private StoredObject stored(Table table) {
+        highestStored = Math.max(highestStored, table.sequence());
+        return catalog.add(table);
     }
 
     private void flush() {
@@ -132,6 +160,7 @@ final class Uploader {
         if (unconfirmed.isEmpty()) {
             return;
         }
+        putFillerIfOutOfReach();
         List<UploadBatch> cargo = hasRoom() ? chooseCargo() : List.of();
         int puts = cargo.isEmpty() ? 1 : upload(cargo);
         long gapNs = tuning.flushGapNs(context.liveServices());
@@ -193,7 +222,7 @@ final class Uploader {
                 Comparator.comparing((UploadBatch.Part part) -> part.segment().id())
                         .thenComparingLong(UploadBatch.Part::offset));
         Table table = new Table(
-                nextSequence++, parts.stream().map(UploadBatch.Part::run).toList());
+                nextSequence++, parts.stream().map(UploadBatch.Part::send).toList());
         byte[] object = table.allocateObject();
         ByteBuffer body = ByteBuffer.wrap(object).position(table.bytes());
         parts.forEach(part -> part.blocks().forEach(block -> block.copyTo(body)));
@@ -211,8 +240,11 @@ final class Uploader {
         CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts)
                 .thenCompose(done -> {
                     storeAnswered();
-                    fetcher.remember(catalog.add(table), object);
+                    fetcher.remember(stored(table), object);
                     describe(table);
+                    if (nextSequence - table.sequence() > Watermarks.STRAGGLERS) {
+                        throw Failure.retryable("an upload took so long that a scan may not look for it");
+                    }
                     return fences.check(catalog.incarnation());
                 });
         loop.when(

@@ -13,6 +13,7 @@ final class UploadingSegment {
     private final Map<Long, Long> ahead = new HashMap<>();
 
     private long accepted;
+    private long sent;
     private long confirmed;
     private int runs;
     private boolean sealed;
@@ -44,6 +45,13 @@ final class UploadingSegment {
 
     void accept(Block block) {
         accepted = block.nextOffset();
+    }
+
+    /** Notes that a run leaves in an object, and returns whether nothing from its offset on has left before. */
+    boolean send(long offset, long next) {
+        boolean first = offset >= sent;
+        sent = Math.max(sent, next);
+        return first;
     }
 
     /** Notes, once, that a run is in an object that has passed the fence check. */

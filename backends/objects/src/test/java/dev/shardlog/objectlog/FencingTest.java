@@ -259,7 +259,8 @@ class FencingTest {
     void aDamagedTableIsAnErrorAndNotAShorterLog() {
         scene.write(3, appender);
         scene.services.kill("log-0");
-        requireNonNull(scene.bucket.objects().get(scene.shared().getLast()))[30] ^= 1;
+        scene.bucket.damage(scene.shared().getLast(), 30);
+        scene.bucket.damage(scene.shared().getLast(), 100); // Else its block would repair the table.
         scene.pass(10);
 
         assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))

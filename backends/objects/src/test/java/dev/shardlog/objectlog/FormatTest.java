@@ -109,16 +109,19 @@ class FormatTest {
     }
 
     /** The fixture is a bucket, one key and its bytes a line. It must never be made again. */
-    @Test
-    void aBucketOfTheFirstVersionOpens() throws IOException {
-        Scene scene = new Scene(2, 1, Tunings.SMALL);
-        try (InputStream fixture = requireNonNull(getClass().getResourceAsStream("/bucket-v1.txt"))) {
+    static void loadFirstVersion(SimBucket bucket) throws IOException {
+        try (InputStream fixture = requireNonNull(FormatTest.class.getResourceAsStream("/bucket-v1.txt"))) {
             new String(fixture.readAllBytes(), StandardCharsets.US_ASCII)
                     .lines()
                     .map(line -> line.split(" ", 2))
-                    .forEach(line ->
-                            scene.bucket.objects().put(line[0], HexFormat.of().parseHex(line[1])));
+                    .forEach(line -> bucket.objects().put(line[0], HexFormat.of().parseHex(line[1])));
         }
+    }
+
+    @Test
+    void aBucketOfTheFirstVersionOpens() throws IOException {
+        Scene scene = new Scene(2, 1, Tunings.SMALL);
+        loadFirstVersion(scene.bucket);
         long incarnation = Keys.parseIncarnation(scene.shared().getFirst()).orElseThrow();
         Placement placement = new Placement(List.of(new Placement.Holder("gone", incarnation)));
         Loglet packed = scene.other.loglet(new SegmentId(0, 1, 0), placement);
@@ -127,8 +130,8 @@ class FormatTest {
         assertThat(scene.requestsFor(
                         SimBucket.Verb.GET,
                         () -> assertThat(scene.world.await(open.findTail())).isEqualTo(5)))
-                .as("one directory and one table")
-                .isEqualTo(2);
+                .as("one directory, one table, four deleted objects, and a stride past the last")
+                .isEqualTo(2 + 4 + Watermarks.STRIDE);
         assertThat(scene.world.await(open.read(0, 5, 1000)))
                 .extracting(Block::offset)
                 .containsExactly(0L, 1L, 2L, 3L, 4L);

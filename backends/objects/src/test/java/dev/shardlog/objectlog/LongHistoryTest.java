@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -42,9 +43,9 @@ class LongHistoryTest {
         int requests;
 
         @Override
-        public CompletableFuture<Listing> list(String prefix, String startAfter) {
+        public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
             if (prefix.equals(Keys.LOG)) {
-                return completedFuture(new Listing(List.of(), false)); // The periodic sweep, which finds nothing.
+                return completedFuture(new Listing(List.of(), null)); // The periodic sweep, which finds nothing.
             }
             requests++;
             int total = SHARDS * SEGMENTS * PACKS_PER_SEGMENT;
@@ -52,7 +53,7 @@ class LongHistoryTest {
             for (int high = total; low < high; ) {
                 int middle = (low + high) >>> 1;
                 String key = key(middle);
-                if (key.compareTo(startAfter) <= 0 || key.compareTo(prefix) < 0) {
+                if (key.compareTo(token == null ? startAfter : token) <= 0 || key.compareTo(prefix) < 0) {
                     low = middle + 1;
                 } else {
                     high = middle;
@@ -63,8 +64,9 @@ class LongHistoryTest {
                     .takeWhile(item -> item.key().startsWith(prefix))
                     .limit(PAGE_KEYS + 1)
                     .toList();
-            return completedFuture(
-                    new Listing(items.subList(0, Math.min(PAGE_KEYS, items.size())), items.size() > PAGE_KEYS));
+            return completedFuture(new Listing(
+                    items.subList(0, Math.min(PAGE_KEYS, items.size())),
+                    items.size() > PAGE_KEYS ? items.get(PAGE_KEYS - 1).key() : null));
         }
 
         @Override

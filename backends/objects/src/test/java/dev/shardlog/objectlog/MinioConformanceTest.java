@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -103,8 +104,8 @@ class MinioConformanceTest extends LogletConformance {
         }
 
         @Override
-        public CompletableFuture<Listing> list(String prefix, String startAfter) {
-            return cross(() -> real.list(prefix, startAfter));
+        public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
+            return cross(() -> real.page(prefix, startAfter, token));
         }
 
         @Override

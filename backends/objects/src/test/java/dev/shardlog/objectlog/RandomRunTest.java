@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Appends, cuts, takeovers, reads and trims under random faults. {@code -Dseeds=N} runs more. */
+/** Appends, cuts, takeovers, reads and trims under random faults, late listings and damage. {@code -Dseeds=N} runs more. */
 class RandomRunTest {
     private static final int SHARDS = 5;
     private static final int SERVICES = 3;
@@ -54,6 +54,8 @@ class RandomRunTest {
         private final List<Ended> ended = new ArrayList<>();
         private final List<Ended> recovered = new ArrayList<>();
         private final Set<SegmentId> trimmed = new TreeSet<>();
+        private final Spoiler spoiler;
+        private final int spoilEvery;
         private int segments;
 
         Run(long seed) {
@@ -65,6 +67,10 @@ class RandomRunTest {
             scene.bucket.setChaos(random.nextInt(3) * 0.02);
             scene.bucket.setErrors(random.nextInt(3) * 0.03);
             scene.bucket.setPageSize(random.nextBoolean() ? 20 : 1000);
+            scene.bucket.setEmptyPages(random.nextInt(3) * 0.3);
+            spoiler = new Spoiler(scene);
+            spoilEvery = random.nextBoolean() ? 15 : 300;
+            lagListings();
         }
 
         long run() {
@@ -72,6 +78,12 @@ class RandomRunTest {
                 act(random.nextInt(SHARDS));
                 if (random.nextInt(100) == 0) {
                     injectFault(Services.name(random.nextInt(SERVICES)), Duration.ofMillis(random.nextInt(6000)));
+                }
+                if (random.nextInt(spoilEvery) == 0) {
+                    spoiler.spoilOne(Duration.ofMillis(random.nextInt(6000)));
+                }
+                if (random.nextInt(500) == 0) {
+                    lagListings();
                 }
                 scene.pass(random.nextInt(30));
             }
@@ -85,8 +97,14 @@ class RandomRunTest {
                     () -> open.values().stream().allMatch(each -> each.allDurable() || each.broken() != null));
             List.copyOf(open.keySet()).forEach(this::takeOver);
             scene.until("takeovers finish", takingOver::isEmpty);
+            scene.bucket.setListingLag(Duration.ZERO, Duration.ZERO);
             check();
             return scene.world.trace();
+        }
+
+        private void lagListings() {
+            Duration most = Duration.ofSeconds(random.nextBoolean() ? 0 : random.nextInt(20));
+            scene.bucket.setListingLag(random.nextBoolean() ? most : Duration.ZERO, most);
         }
 
         private void check() {

@@ -8,20 +8,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One cluster's part of an S3 bucket. Futures complete on the caller's loop, within a bounded time.
  *
  * <p>Each call is one attempt. After a transient {@link Failure}, a put or a delete may have happened, or may still
- * happen much later. A key is only ever put with one content. Reads and listings see every put and delete that
- * completed before they began, but a listing of several pages is no snapshot.
+ * happen much later. A key is only ever put with one content. A get sees every put and delete that completed before it
+ * began. <b>A listing may be late:</b> it shows each put and delete after any time and in any order, but a key that has
+ * been listed stays listed until it is deleted. A listing of several pages is no snapshot.
  */
 public interface Bucket {
     /** A stored object. */
     record Item(String key, long size) {}
 
-    /** Items in key order, and whether more follow. */
-    record Listing(List<Item> items, boolean truncated) {}
+    /**
+     * Items in key order.
+     *
+     * @param token continues the listing; null if this page is its last
+     */
+    record Listing(List<Item> items, @Nullable String token) {
+        public boolean truncated() {
+            return token != null;
+        }
+    }
 
     CompletableFuture<Done> put(String key, byte[] contents);
 
@@ -31,21 +41,55 @@ public interface Bucket {
     /** Like {@link #get(String)}, for up to {@code length} bytes from an offset inside the object. */
     CompletableFuture<Optional<byte[]>> get(String key, long offset, int length);
 
-    /** One page of the keys that start with {@code prefix} and sort after {@code startAfter}. */
-    CompletableFuture<Listing> list(String prefix, String startAfter);
+    /**
+     * One page of the keys that start with {@code prefix} and sort after {@code startAfter}. Any page may be empty.
+     *
+     * @param token that of the page before, or null for the first
+     */
+    CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token);
 
     /** Deletes up to 1,000 keys. Absent ones are no error. */
     CompletableFuture<Done> delete(List<String> keys);
 
-    /** Every page of a listing. */
-    default CompletableFuture<List<Item>> listAll(String prefix, String startAfter) {
-        return listInto(new ArrayList<>(), prefix, startAfter);
+    /** Whether the store keeps the bytes of deleted objects. Ask after a put. */
+    default CompletableFuture<Boolean> isVersioned() {
+        return completedFuture(false);
     }
 
-    private CompletableFuture<List<Item>> listInto(List<Item> items, String prefix, String startAfter) {
-        return list(prefix, startAfter).thenCompose(page -> {
+    /** Whether the bucket is known to be missing, out of bounds or not this cluster's, so that every call fails. */
+    default boolean isRefused() {
+        return false;
+    }
+
+    /** The first page of a listing that has a key, or else its last page. */
+    default CompletableFuture<Listing> list(String prefix, String startAfter) {
+        return skipEmpty(prefix, startAfter, null);
+    }
+
+    /** Every page of a listing. */
+    default CompletableFuture<List<Item>> listAll(String prefix, String startAfter) {
+        return listInto(new ArrayList<>(), prefix, startAfter, null);
+    }
+
+    /** Whether listings show a key yet. */
+    default CompletableFuture<Boolean> isListed(String key) {
+        return list(key, "")
+                .thenApply(page ->
+                        !page.items().isEmpty() && page.items().getFirst().key().equals(key));
+    }
+
+    private CompletableFuture<Listing> skipEmpty(String prefix, String startAfter, @Nullable String token) {
+        return page(prefix, startAfter, token)
+                .thenCompose(page -> page.items().isEmpty() && page.truncated()
+                        ? skipEmpty(prefix, startAfter, page.token())
+                        : completedFuture(page));
+    }
+
+    private CompletableFuture<List<Item>> listInto(
+            List<Item> items, String prefix, String startAfter, @Nullable String token) {
+        return page(prefix, startAfter, token).thenCompose(page -> {
             items.addAll(page.items());
-            return page.truncated() ? listInto(items, prefix, items.getLast().key()) : completedFuture(items);
+            return page.truncated() ? listInto(items, prefix, startAfter, page.token()) : completedFuture(items);
         });
     }
 }

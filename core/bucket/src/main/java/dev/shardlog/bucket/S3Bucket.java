@@ -21,7 +21,10 @@ import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Error;
 
 /**
  * A cluster's keys in a bucket of any store that speaks the S3 API. Call it on its loop. The SDK builds and signs
@@ -65,6 +68,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private volatile CallPool uploads;
     private int calls;
     private String lastComplaint = "";
+    private volatile boolean lastPutMadeVersion;
     private volatile boolean closed;
 
     /** Every key is stored under {@code cluster + "/"}, so that clusters can share a bucket. */
@@ -140,7 +144,16 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                                         .key(root + key)
                                         .checksumCRC32C(checksumHeader(Bytes.crc32c(contents, 0, contents.length))),
                                 AsyncRequestBody.fromBytesUnsafe(contents))
-                        .thenApply(stored -> Done.DONE));
+                        .thenApply(this::acknowledge));
+    }
+
+    /** The SDK fails a 200 whose body is an S3 error. One from something that is no store lacks the object's tag. */
+    private Done acknowledge(PutObjectResponse stored) {
+        if (stored.eTag() == null) {
+            throw Failure.unknown("the store answered a put without an ETag, so it may not have stored it");
+        }
+        lastPutMadeVersion = stored.versionId() != null && !stored.versionId().equals("null");
+        return Done.DONE;
     }
 
     @Override
@@ -171,19 +184,36 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Listing> list(String prefix, String startAfter) {
+    public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
         return call(s3 -> s3.listObjectsV2(list -> list.bucket(config.name())
                         .prefix(root + prefix)
-                        .startAfter(startAfter.isEmpty() ? null : root + startAfter))
+                        .startAfter(startAfter.isEmpty() ? null : root + startAfter)
+                        .continuationToken(token))
                 .thenApply(page -> {
-                    List<Item> items = page.contents().stream()
-                            .map(item -> new Item(item.key().substring(root.length()), item.size()))
-                            .toList();
-                    if (page.isTruncated() && items.isEmpty()) {
-                        throw Failure.retryable("the store cut a listing short before its first key");
+                    if (page.isTruncated() == null) {
+                        throw Failure.unknown("the store answered a listing with something else");
                     }
-                    return new Listing(items, page.isTruncated());
+                    String next = page.isTruncated() ? page.nextContinuationToken() : null;
+                    if (page.isTruncated() && (next == null || next.isEmpty() || next.equals(token))) {
+                        throw Failure.unknown("the store cut a listing short, with no token to go on from");
+                    }
+                    return new Listing(
+                            page.contents().stream()
+                                    .map(item -> new Item(item.key().substring(root.length()), item.size()))
+                                    .toList(),
+                            next);
                 }));
+    }
+
+    /** Without the right to ask, or in a store that cannot say, the answer to the last put decides. */
+    @Override
+    public CompletableFuture<Boolean> isVersioned() {
+        return call(s3 -> s3.getBucketVersioning(request -> request.bucket(config.name()))
+                .thenApply(versioning -> versioning.status() == BucketVersioningStatus.ENABLED)
+                .exceptionallyCompose(
+                        error -> S3Errors.classify("", S3Errors.unwrap(error)).isTransient()
+                                ? failedFuture(error)
+                                : CompletableFuture.completedFuture(lastPutMadeVersion)));
     }
 
     @Override
@@ -198,9 +228,10 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .delete(delete -> delete.objects(objects).quiet(true)))
                 .thenApply(result -> {
                     if (!result.errors().isEmpty()) {
-                        throw Failure.unknown(
-                                "the store kept " + result.errors().size() + " keys, such as "
-                                        + result.errors().getFirst());
+                        S3Error first = result.errors().getFirst();
+                        throw new Failure(
+                                "AccessDenied".equals(first.code()) ? Failure.Kind.DENIED : Failure.Kind.UNKNOWN,
+                                "the store kept " + first.key() + ": " + first.code());
                     }
                     return Done.DONE;
                 }));

@@ -33,6 +33,7 @@ import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.identity.spi.IdentityProviders;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 
 /** The AWS SDK, set up for single attempts at bulk data: one client for each endpoint, on one connection pool. */
@@ -78,6 +79,7 @@ final class S3Clients implements AutoCloseable {
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .addPlugin(LegacyMd5Plugin.create()) // Many stores refuse a delete without Content-MD5.
                 .putAuthScheme(new HeadersOnly())
                 .overrideConfiguration(
                         sdk -> sdk.retryStrategy(AwsRetryStrategy.doNotRetry()).apiCallTimeout(timeout))

@@ -44,7 +44,7 @@ final class S3Errors {
                     case 401, 403 -> Kind.DENIED;
                     case 413 -> Kind.TOO_LARGE;
                     case 429, 507 -> Kind.OVERLOADED;
-                    default -> status >= 500 && status != 501 ? Kind.UNKNOWN : Kind.INVALID;
+                    default -> status < 300 || (status >= 500 && status != 501) ? Kind.UNKNOWN : Kind.INVALID;
                 };
         };
         String said = refusal.awsErrorDetails() == null

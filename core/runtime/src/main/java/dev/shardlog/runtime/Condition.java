@@ -23,6 +23,9 @@ public record Condition(String waitingFor, Map<String, Long> figures, List<Strin
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 
+    /** Starts each problem that lies in the node's bucket, which a switch to that bucket must heed. */
+    public static final String BUCKET_PROBLEM = "the bucket is unfit: ";
+
     public static final Condition STARTING = new Condition("starting", Map.of());
     public static final Condition READY = new Condition("", Map.of());
 

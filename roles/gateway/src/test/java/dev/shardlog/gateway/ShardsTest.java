@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import java.util.Map;
+import dev.shardlog.runtime.Condition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ShardList.SegmentView;
@@ -132,6 +134,16 @@ class ShardsTest {
         order("{'to': 'objects'}").isRefusal(409, "too few usable servers");
         assertNothingWasOrdered();
         assertThat(order("{'to': 'brokers'}").status()).isEqualTo(202);
+    }
+
+    @Test
+    void refusesATargetWhoseBucketIsUnfitUnlessForced() {
+        served.change(cluster -> cluster.conditions.put(
+                "object-log-2",
+                new Condition("", Map.of(), List.of("its clock is wrong", Condition.BUCKET_PROBLEM + "cannot delete"))));
+        order("{'to': 'objects'}").isRefusal(409, "object-log-2: the bucket is unfit: cannot delete");
+        assertNothingWasOrdered();
+        assertThat(order("{'to': 'objects', 'force': true}").status()).isEqualTo(202);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.BucketRecord;
+import dev.shardlog.bucket.CheckedBucket;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.broker.Broker;
@@ -88,6 +90,7 @@ public final class SimCluster {
 
     private final World world;
     private final SimBucket bucket;
+    private final Map<String, SimBucket> strayBuckets = new HashMap<>();
     private final NavigableMap<String, Role> roles = new TreeMap<>();
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
@@ -181,14 +184,16 @@ public final class SimCluster {
                         new LogReader(node, network, metadata, process.backends(), Duration.ZERO)::tails);
             case WRITER -> new Writer(node, network, metadata, presence, process.backends(), WRITER);
             case BROKER -> new Broker(node, network, disk, registry, presence, BrokerTuning.SMALL);
-            case OBJECT_LOG ->
-                new ObjectLog(
+            case OBJECT_LOG -> {
+                CheckedBucket checked = new CheckedBucket(
                         node,
-                        network,
-                        bucket.view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
-                        registry,
+                        strayBuckets.getOrDefault(name, bucket).view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
                         presence,
-                        OBJECT_LOG);
+                        BucketRecord.ofBackend(metadata, backend),
+                        () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
+                        ObjectLog.TRIAL_PERIOD);
+                new ObjectLog(node, network, checked, registry, checked.presence(), OBJECT_LOG);
+            }
             case OBJECT_STORE, INDEXER -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
     }
@@ -317,6 +322,11 @@ public final class SimCluster {
 
     public World world() {
         return world;
+    }
+
+    /** Gives a node this bucket from its next start on. */
+    public void setBucket(String name, SimBucket other) {
+        strayBuckets.put(name, other);
     }
 
     public SimBucket bucket() {

@@ -44,6 +44,8 @@ public final class Simulation {
             cluster.watch(chains);
             cluster.bucket().setSpeed(random.nextBoolean() ? SimBucket.Speed.S3 : SimBucket.Speed.LOCAL);
             cluster.bucket().setPageSize(random.nextInt(5, 200));
+            cluster.bucket().setEmptyPages(random.nextInt(3) * 0.2);
+            cluster.bucket().setListingLag(Duration.ZERO, Duration.ofSeconds(random.nextInt(3) * 5L));
             cluster.awaitGreen();
             Clients clients = new Clients(cluster);
             Nemesis nemesis = new Nemesis(cluster, clients);

@@ -1,6 +1,7 @@
 package dev.shardlog.testkit;
 
 import static dev.shardlog.runtime.Invariants.require;
+import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.runtime.Done;
@@ -9,19 +10,33 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One simulated object store. It is linearizable, and can be slow, refuse, lose replies and act long after a timeout. */
+/**
+ * One simulated object store. Its gets are linearizable. It can be slow, refuse, lose replies, act long after a timeout,
+ * list late, send empty pages, and damage or lose objects.
+ */
 public final class SimBucket {
     /** How long a caller waits for an answer. */
     public static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** A token is one of these, and then the key to go on after. */
+    private static final String AFTER_KEYS = "+";
+
+    private static final String AFTER_NO_KEYS = "-";
 
     public enum Verb {
         PUT,
@@ -65,11 +80,20 @@ public final class SimBucket {
     private final List<Interception<Call>> requestHolds = new ArrayList<>();
     private final List<Interception<Call>> replyHolds = new ArrayList<>();
     private final long[] counts = new long[Verb.values().length];
+    private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
     private Speed speed = Speed.LOCAL;
     private double errors;
     private double chaos;
     private int pageSize = 1000;
+    private double emptyPages;
+    private Duration leastListingLag = Duration.ZERO;
+    private Duration mostListingLag = Duration.ZERO;
+
+    /** When listings will show a key that was put late, and until when they show one that was deleted. */
+    private final Map<String, Long> listedFromNs = new HashMap<>();
+
+    private final NavigableMap<String, Long> listedUntilNs = new TreeMap<>();
 
     public SimBucket(World world) {
         this.world = world;
@@ -101,6 +125,35 @@ public final class SimBucket {
 
     public void setPageSize(int keys) {
         pageSize = keys;
+    }
+
+    /** Sets the chance that a page of a listing has no keys, only a token. At 1, every first page is so. */
+    public void setEmptyPages(double chance) {
+        emptyPages = chance;
+    }
+
+    /** From now on listings show each put and delete after a time drawn from this range, so in any order. */
+    public void setListingLag(Duration least, Duration most) {
+        leastListingLag = least;
+        mostListingLag = most;
+    }
+
+    /** Flips one bit of an object. A copy takes its place, since its uploader may still hold the array. */
+    public void damage(String key, int at) {
+        byte[] damaged = requireNonNull(objects.get(key)).clone();
+        damaged[at] ^= 1;
+        replace(key, damaged);
+    }
+
+    /** Gives an object other bytes, until it is put again. */
+    public void replace(String key, byte[] damaged) {
+        objects.put(key, damaged);
+        damagedKeys.add(key);
+    }
+
+    /** Loses an object without a trace. */
+    public void lose(String key) {
+        requireNonNull(objects.remove(key));
     }
 
     /** Holds requests before they act. Their callers time out meanwhile. {@code call -> true} is a silent outage. */
@@ -145,6 +198,35 @@ public final class SimBucket {
         return verb.ordinal();
     }
 
+    private long drawListingTimeNs() {
+        return world.nowNs() + world.random().nextLong(leastListingLag.toNanos(), mostListingLag.toNanos() + 1);
+    }
+
+    private boolean isListed(String key) {
+        return listedFromNs.getOrDefault(key, Long.MIN_VALUE) <= world.nowNs();
+    }
+
+    private void remove(String key) {
+        if (objects.remove(key) != null && isListed(key) && mostListingLag.isPositive()) {
+            listedUntilNs.put(key, drawListingTimeNs());
+        }
+        listedFromNs.remove(key);
+    }
+
+    /** The first keys that a listing shows now. */
+    private List<String> listed(String prefix, String after, int limit) {
+        listedUntilNs.values().removeIf(untilNs -> untilNs <= world.nowNs());
+        boolean fromStart = after.compareTo(prefix) < 0;
+        return Stream.of(objects.navigableKeySet(), listedUntilNs.navigableKeySet())
+                .flatMap(keys -> keys.tailSet(fromStart ? prefix : after, fromStart).stream()
+                        .takeWhile(key -> key.startsWith(prefix))
+                        .filter(this::isListed)
+                        .limit(limit))
+                .sorted()
+                .limit(limit)
+                .toList();
+    }
+
     private boolean happens(double chance) {
         return chance > 0 && world.random().nextDouble() < chance;
     }
@@ -174,7 +256,10 @@ public final class SimBucket {
             putBytes += contents.length;
             return send(Verb.PUT, key, speed.put(), contents.length, () -> {
                 byte[] earlier = objects.put(root + key, contents);
-                if (earlier != null && !Arrays.equals(earlier, contents)) {
+                if (earlier == null && listedUntilNs.remove(root + key) == null && mostListingLag.isPositive()) {
+                    listedFromNs.put(root + key, drawListingTimeNs());
+                }
+                if (!damagedKeys.remove(root + key) && earlier != null && !Arrays.equals(earlier, contents)) {
                     world.fail(node.name(), new IllegalStateException(key + " was put with two contents"));
                 }
                 return Done.DONE;
@@ -196,21 +281,29 @@ public final class SimBucket {
                     key,
                     speed.get(),
                     bytes,
-                    () -> Optional.ofNullable(objects.get(root + key)).map(all -> slice(all, offset, length)));
+                    () -> Optional.ofNullable(objects.get(root + key)).map(all -> {
+                        require(
+                                offset == 0 || offset < all.length || damagedKeys.contains(root + key),
+                                "a range starts inside its object");
+                        return slice(all, offset, length);
+                    }));
         }
 
         @Override
-        public CompletableFuture<Listing> list(String prefix, String startAfter) {
+        public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
             return send(Verb.LIST, prefix, speed.list(), 0, () -> {
-                boolean fromStart = startAfter.compareTo(prefix) < 0;
-                List<Item> items =
-                        objects.tailMap(root + (fromStart ? prefix : startAfter), fromStart).entrySet().stream()
-                                .takeWhile(entry -> entry.getKey().startsWith(root + prefix))
-                                .limit(pageSize + 1L)
-                                .map(entry ->
-                                        new Item(entry.getKey().substring(root.length()), entry.getValue().length))
-                                .toList();
-                return new Listing(items.subList(0, Math.min(pageSize, items.size())), items.size() > pageSize);
+                String after = token == null ? root + startAfter : token.substring(1);
+                if ((token == null || token.startsWith(AFTER_KEYS)) && happens(emptyPages)) {
+                    return new Listing(List.of(), AFTER_NO_KEYS + after);
+                }
+                List<String> keys = listed(root + prefix, after, pageSize + 1);
+                return new Listing(
+                        keys.stream()
+                                .limit(pageSize)
+                                .map(key -> new Item(
+                                        key.substring(root.length()), objects.getOrDefault(key, new byte[0]).length))
+                                .toList(),
+                        keys.size() > pageSize ? AFTER_KEYS + keys.get(pageSize - 1) : null);
             });
         }
 
@@ -219,16 +312,16 @@ public final class SimBucket {
             require(!keys.isEmpty() && keys.size() <= 1000, "a delete names 1 to 1,000 keys");
             List<String> doomed = List.copyOf(keys);
             return send(Verb.DELETE, doomed.getFirst(), speed.put(), 0, () -> {
-                doomed.forEach(key -> objects.remove(root + key));
+                doomed.forEach(key -> remove(root + key));
                 return Done.DONE;
             });
         }
 
         private static byte[] slice(byte[] all, long offset, int length) {
-            require(offset == 0 || offset < all.length, "a range starts inside its object");
             return offset == 0 && length >= all.length
                     ? all
-                    : Arrays.copyOfRange(all, (int) offset, (int) Math.min(all.length, offset + length));
+                    : Arrays.copyOfRange(
+                            all, (int) Math.min(all.length, offset), (int) Math.min(all.length, offset + length));
         }
 
         private <T> CompletableFuture<T> send(Verb verb, String key, Latency latency, long bytes, Supplier<T> action) {

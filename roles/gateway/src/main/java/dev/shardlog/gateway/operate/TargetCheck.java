@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,9 +22,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The preflight of a switch: the target's servers, its space, and a trial from every writer that answers.
+ * The preflight of a switch: the target's servers, its space, its bucket, and a trial from every writer that answers.
  *
- * <p>A move to somewhere new is refused if any of those writers fails, or if the target is too slow. A back-out is refused
+ * <p>A move to somewhere new is refused if any of those writers fails, or if the target is too slow or unfit. A back-out is refused
  * only if it cannot work at all, since the operator may be fleeing something worse.
  */
 public final class TargetCheck {
@@ -78,6 +79,7 @@ public final class TargetCheck {
         Room room = new Room(state, conditions, order.to());
         room.complaint(loop.wallMicros()).ifPresent((room.refusesWrites() ? obstacles : warnings)::add);
         shortfall(state, order, room, conditions).ifPresent(warnings::add);
+        (lenient ? warnings : obstacles).addAll(bucketProblems(state, order.to(), conditions));
 
         long[] appends = trials.stream()
                 .filter(trial -> trial.outcome().equals(Trials.PASSED))
@@ -101,6 +103,16 @@ public final class TargetCheck {
             warnings.add(took + ", which is over the guard's limit");
         }
         return new Check(obstacles.isEmpty() ? null : obstacles.getFirst(), warnings, room.freeBytes(), trials);
+    }
+
+    /** A trial append reaches only some of the services, and neither lists, deletes nor reads anything old. */
+    private static List<String> bucketProblems(ClusterState state, String backend, Map<String, Condition> conditions) {
+        return state.members(Role.OBJECT_LOG).stream()
+                .filter(service -> service.up() && service.backend().equals(backend))
+                .flatMap(service -> conditions.getOrDefault(service.name(), Condition.STARTING).problems().stream()
+                        .filter(problem -> problem.startsWith(Condition.BUCKET_PROBLEM))
+                        .map(problem -> service.name() + ": " + problem))
+                .toList();
     }
 
     /** Only a warning, since the present rate may be a peak, and space may be added in time. */

@@ -1,5 +1,7 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.cluster.BucketRecord;
+import dev.shardlog.bucket.CheckedBucket;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.indexer.IndexFolders;
@@ -25,6 +27,9 @@ final class IndexerRole {
     /** It warns on each start about vector search, which is not used. Held here, or its level would be collected. */
     private static final Logger VECTOR_LOG = Logger.getLogger("org.apache.lucene.internal.vectorization");
 
+    /** There are many indexers, and each trial of the bucket costs requests. */
+    private static final Duration TRIAL_PERIOD = Duration.ofMinutes(5);
+
     private IndexerRole() {}
 
     /** It is the largest heap, unless an option has lowered it. */
@@ -34,18 +39,32 @@ final class IndexerRole {
                 .getValue());
     }
 
+    /** The key of a snapshot's pointer in the metadata is also the folder of its objects. */
+    private static CheckedBucket checkedBucket(Host host) {
+        return new CheckedBucket(
+                host.loop(),
+                host.bucket(),
+                host.presence(),
+                BucketRecord.ofSnapshots(host.metadata()),
+                () -> host.metadata().state().values("snapshots/").keySet().stream()
+                        .map(pointer -> pointer + "/")
+                        .toList(),
+                TRIAL_PERIOD);
+    }
+
     static void start(Node node, Host host) {
         VECTOR_LOG.setLevel(Level.SEVERE);
         Runtime jvm = Runtime.getRuntime();
         CompletableFuture<Done> warm = new CompletableFuture<>();
+        CheckedBucket bucket = host.build(() -> checkedBucket(host));
         host.build(() -> new Indexer(
                         host.loop(),
                         host.network(),
                         host.metadata(),
-                        host.presence(),
+                        bucket.presence(),
                         LogSource.of(new LogReader(
                                 host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
-                        host.bucket(),
+                        bucket,
                         IndexFolders.under(node.folder()),
                         IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))
                 .holdBackUntil(warm));

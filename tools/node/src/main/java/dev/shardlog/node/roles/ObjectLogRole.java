@@ -1,5 +1,8 @@
 package dev.shardlog.node.roles;
 
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.BucketRecord;
+import dev.shardlog.bucket.CheckedBucket;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendRegistry;
@@ -13,13 +16,23 @@ final class ObjectLogRole {
     private ObjectLogRole() {}
 
     static void start(Node node, Host host) {
-        host.build(() -> new ObjectLog(
-                host.loop(),
-                host.network(),
-                host.bucket(),
-                new BackendRegistry(
-                        host.metadata(), requireNonNull(node.config().backend())),
-                host.presence(),
-                ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3)));
+        String backend = requireNonNull(node.config().backend());
+        host.build(() -> {
+            Metadata metadata = host.metadata();
+            CheckedBucket bucket = new CheckedBucket(
+                    host.loop(),
+                    host.bucket(),
+                    host.presence(),
+                    BucketRecord.ofBackend(metadata, backend),
+                    () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
+                    ObjectLog.TRIAL_PERIOD);
+            return new ObjectLog(
+                    host.loop(),
+                    host.network(),
+                    bucket,
+                    new BackendRegistry(metadata, backend),
+                    bucket.presence(),
+                    ObjectTuning.DEFAULT.withMemory(Runtime.getRuntime().maxMemory() / 3));
+        });
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.node.warmup;
 
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.runtime.Done;
 import java.util.List;
@@ -24,7 +25,7 @@ final class SilentBucket implements Bucket {
     }
 
     @Override
-    public CompletableFuture<Listing> list(String prefix, String startAfter) {
+    public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
         return new CompletableFuture<>();
     }
 

@@ -1,0 +1,150 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.objectlog.Extents.Extent;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read's search, from the cheapest place to the dearest, until it has a sound copy of the first block. Blocks only
+ * ever move from shared objects to packs, so a search ends with the packs.
+ */
+final class BlockSearch {
+    private static final int MAX_EXTENTS = 256;
+
+    /** Gives the blocks from the read's offset on, or none. */
+    private interface Step extends Supplier<CompletableFuture<List<Block>>> {}
+
+    private final ServiceContext context;
+    private final BucketScan survey;
+    private final Fetcher fetcher;
+    private final PackFinder packs;
+    private final ReadUploads read;
+    private final long startNs;
+    private @Nullable Failure firstFailure;
+
+    BlockSearch(ServiceContext context, BucketScan survey, Fetcher fetcher, PackFinder packs, ReadUploads read) {
+        this.context = context;
+        this.survey = survey;
+        this.fetcher = fetcher;
+        this.packs = packs;
+        this.read = read;
+        this.startNs = context.loop().nowNs();
+    }
+
+    /** Gives at least one block, or fails. */
+    CompletableFuture<List<Block>> run() {
+        return firstOf(List.of(
+                        this::fromShared,
+                        () -> context.registry().fate(read.segment()) instanceof Fate.Ended ? fromPacks() : none(),
+                        () -> survey.refresh().thenCompose(done -> fromShared()),
+                        () -> survey.search().thenCompose(done -> fromShared()),
+                        this::fromPacks))
+                .thenApply(blocks -> {
+                    if (blocks.isEmpty()) {
+                        throw firstFailure != null
+                                ? firstFailure
+                                : Failure.unknown("the object store lacks offset " + read.offset() + " of segment "
+                                        + read.segment());
+                    }
+                    return blocks;
+                });
+    }
+
+    /** A step that fails only leads to the next. None begins once the reader has given up. */
+    private CompletableFuture<List<Block>> firstOf(List<Step> steps) {
+        if (steps.isEmpty()) {
+            return none();
+        }
+        if (context.loop().hasElapsed(startNs, ObjectBackend.STORE_TIMEOUT)) {
+            return completedFuture(note(Failure.unknown("the object store is too slow to read " + read.segment())));
+        }
+        return steps.getFirst()
+                .get()
+                .exceptionally(this::note)
+                .thenCompose(
+                        blocks -> blocks.isEmpty() ? firstOf(steps.subList(1, steps.size())) : completedFuture(blocks));
+    }
+
+    private List<Block> note(Throwable error) {
+        Failure failure = Failure.of(error);
+        firstFailure = firstFailure == null ? failure : firstFailure;
+        return List.of();
+    }
+
+    private static CompletableFuture<List<Block>> none() {
+        return completedFuture(List.of());
+    }
+
+    private CompletableFuture<List<Block>> fromShared() {
+        return firstOf(List.of(
+                this::fromUsualShared,
+                () -> fromAnyOf(survey.catalog().extents(read.segment()).covering(read.offset()))));
+    }
+
+    /** Fetches in parallel, and returns what comes before the first extent that cannot be had. */
+    private CompletableFuture<List<Block>> fromUsualShared() {
+        ObjectIndex catalog = survey.catalog();
+        List<Extent> extents =
+                catalog.extents(read.segment()).from(read.offset(), read.limit(), read.maxBytes(), MAX_EXTENTS);
+        List<CompletableFuture<Optional<List<Block>>>> fetches = extents.stream()
+                .map(extent -> fetcher.fetchShared(read.segment(), extent))
+                .toList();
+        return Futures.all(fetches).handle((all, error) -> {
+            List<Block> blocks = new ArrayList<>();
+            List<StoredObject> missing = new ArrayList<>();
+            boolean unbroken = true;
+            for (int i = 0; i < fetches.size(); i++) {
+                CompletableFuture<Optional<List<Block>>> fetch = fetches.get(i);
+                if (fetch.isCompletedExceptionally()) {
+                    Failure failure = Failure.of(fetch.exceptionNow());
+                    if (i == 0) {
+                        throw failure;
+                    }
+                    unbroken = false;
+                } else if (fetch.join().isEmpty()) {
+                    missing.add(extents.get(i).object());
+                    unbroken = false;
+                } else if (unbroken) {
+                    blocks.addAll(fetch.join().orElseThrow());
+                }
+            }
+            catalog.forget(missing);
+            return blocks;
+        });
+    }
+
+    private CompletableFuture<List<Block>> fromPacks() {
+        return packs.find(read)
+                .thenCompose(range -> range.isEmpty()
+                        ? none()
+                        : fetcher.fetchRange(read.segment(), range.get())
+                                .thenCompose(
+                                        blocks -> blocks.isEmpty() ? fromAnyPack() : completedFuture(blocks.get())))
+                .exceptionallyCompose(error -> {
+                    note(error);
+                    return fromAnyPack();
+                });
+    }
+
+    private CompletableFuture<List<Block>> fromAnyPack() {
+        packs.forget(read.segment().shard());
+        return packs.findAll(read).thenCompose(this::fromAnyOf);
+    }
+
+    private CompletableFuture<List<Block>> fromAnyOf(List<Extent> copies) {
+        return firstOf(copies.stream()
+                .<Step>map(copy -> () -> fetcher.fetchSound(read.segment(), copy, read.offset()))
+                .toList());
+    }
+}

@@ -1,0 +1,236 @@
+package dev.shardlog.objectlog;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimBucket.Verb;
+import dev.shardlog.testkit.TestAppender;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Objects that are damaged, unreadable or lost. Shards 0 and 2 are on {@code log-0}. */
+class DamageTest {
+    private final Scene scene = new Scene(2, Tunings.SMALL);
+    private final SimBucket bucket = scene.bucket;
+    private final TestAppender appender = scene.open(0);
+    private final TestAppender neighbour = scene.open(2);
+
+    private byte[] bytesOf(String key) {
+        return requireNonNull(bucket.objects().get(key));
+    }
+
+    private void damageBlock(String key, int block) {
+        bucket.damage(key, Table.parse(bytesOf(key), 0).bytes() + block * (Block.HEADER_BYTES + 100) + 50);
+    }
+
+    private List<String> problems() {
+        return Stream.of("log-0", "log-1")
+                .flatMap(name -> scene.registry.condition(name).problems().stream())
+                .toList();
+    }
+
+    /** Stores one run of three blocks in two objects. */
+    private void writeTwoCopies() {
+        SimBucket.Rule lost = bucket.holdReplies(
+                call -> Scene.isUpload(call) && call.key().endsWith("0000"));
+        for (int block = 0; block < 3; block++) {
+            appender.append(1, 100);
+        }
+        scene.until("confirmation", appender::allDurable);
+        scene.pass(100);
+        lost.lift();
+        scene.services.restart("log-0");
+        assertThat(scene.shared()).hasSize(2);
+    }
+
+    @Test
+    void anyFlippedByteOfATableIsRepairedFromItsBlocks() {
+        scene.write(1, appender, neighbour);
+        for (String key : scene.shared()) {
+            Table table = Table.parse(bytesOf(key), 0);
+            for (int at = 0; at < table.bytes(); at++) {
+                byte[] damaged = bytesOf(key).clone();
+                damaged[at] ^= 0x11;
+                assertThat(TableRepair.of(table.sequence(), damaged).orElseThrow())
+                        .usingRecursiveComparison()
+                        .ignoringFields("runs.firstSend")
+                        .isEqualTo(table);
+                damaged[damaged.length - 1] ^= 1;
+                assertThat(TableRepair.of(table.sequence(), damaged)).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aTakeoverGoesThroughADamagedTable() {
+        scene.write(3, appender);
+        scene.services.kill("log-0");
+        bucket.damage(scene.shared().getLast(), 30);
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
+        scene.assertHolds(appender, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyTheSegmentWhoseEndAnUnreadableObjectMayHoldWaits(boolean storeFails) {
+        scene.write(1, appender);
+        scene.write(1, neighbour);
+        scene.services.kill("log-0");
+        String key = scene.shared().getFirst();
+        byte[] sound = bytesOf(key);
+        SimBucket.Rule failing =
+                bucket.refuse(call -> storeFails && call.verb() == Verb.GET && call.key().equals(key));
+        bucket.replace(key, new byte[sound.length]);
+
+        assertThat(scene.sealAndFindTail(neighbour)).isEqualTo(1);
+        scene.assertHolds(neighbour, 1);
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("may lie in " + key);
+        scene.until("health shows it", () -> !problems().isEmpty());
+        assertThat(problems()).singleElement().asString().contains(key, "segment " + appender.segment());
+
+        failing.lift();
+        bucket.replace(key, sound);
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(1);
+        scene.until("health forgets it", () -> problems().isEmpty());
+    }
+
+    @Test
+    void aRunThatIsSentAgainDoesNotShowThatNothingFollowsIt() {
+        SimBucket.Rule never = bucket.hold(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
+        appender.append(1, 10_000); // Too large to be carried before its upload has failed.
+        scene.until("the upload is on its way", () -> never.hits() > 0);
+        scene.pass(30);
+        appender.appendBlocks(1);
+        scene.until("confirmation", appender::allDurable);
+        scene.services.kill("log-0");
+        assertThat(scene.shared()).hasSize(2);
+        bucket.replace(scene.shared().getFirst(), new byte[100]);
+        scene.pass(10);
+
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("may lie in");
+    }
+
+    @Test
+    void aLostLastObjectThatADirectoryNamesDoesNotShortenTheSegment() {
+        scene.write(4, appender);
+        scene.pass(100);
+        scene.services.kill("log-0");
+        bucket.lose(scene.shared().getLast());
+
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(4);
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).read(3, 4, 1000)))
+                .hasMessageContaining("lacks offset 3");
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRunIsPiecedTogetherFromTheSoundBlocksOfItsCopies(int first) {
+        writeTwoCopies();
+        damageBlock(scene.shared().get(first), 0);
+        damageBlock(scene.shared().get(1 - first), 1);
+        damageBlock(scene.shared().get(first), 2);
+        scene.assertHolds(appender, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void compactionTakesTheSoundCopy(int damaged) {
+        writeTwoCopies();
+        damageBlock(scene.shared().get(damaged), 1);
+        scene.end(appender);
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
+    void aDamagedBlockStaysWhileAllElseIsPacked() {
+        scene.write(3, appender);
+        scene.write(3, neighbour);
+        scene.services.restart("log-0");
+        String key = scene.shared().get(1);
+        damageBlock(key, 0);
+        scene.end(appender);
+        scene.end(neighbour);
+        scene.until("compaction", () -> scene.shared().equals(List.of(key)));
+
+        scene.assertHolds(neighbour, 3);
+        scene.assertHolds(appender, 1);
+        scene.world.await(scene.verify(appender, 2, 3, 1000));
+    }
+
+    @Test
+    void aPackThatReadsBackWrongReplacesNothing() {
+        scene.write(3, appender);
+        SimBucket.Rule stored = bucket.holdReplies(
+                call -> call.verb() == Verb.PUT && call.key().startsWith(Keys.PACKS));
+        scene.end(appender);
+        scene.until("the pack lands", () -> stored.hits() > 0);
+        damageBlock(bucket.keys(Keys.PACKS).getFirst(), 1);
+        stored.lift();
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        assertThat(bucket.keys(Keys.PACKS)).hasSize(1);
+        scene.assertHolds(appender, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSecondPackIsReadWhereTheFirstIsDamaged(boolean wholly) {
+        scene.write(3, appender);
+        SimBucket.Rule kept = bucket.refuse(call -> call.verb() == Verb.DELETE);
+        scene.end(appender);
+        scene.until("a pack", () -> kept.hits() > 0);
+        scene.services.restart("log-0");
+        scene.until("another", () -> bucket.keys(Keys.PACKS).size() == 2);
+        kept.lift();
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        String first = bucket.keys(Keys.PACKS).getFirst();
+        if (wholly) {
+            bucket.replace(first, new byte[100]);
+        } else {
+            damageBlock(first, 1);
+        }
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
+    void healthShowsALossThatAReaderHasMetUntilItsSegmentIsDead() {
+        scene.write(3, appender);
+        scene.services.restart("log-0");
+        bucket.lose(scene.shared().get(1));
+        scene.end(appender);
+        scene.pass(5000);
+        assertThat(problems()).isEmpty();
+
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).read(1, 3, 1000)))
+                .hasMessageContaining("lacks offset 1");
+        scene.pass(60_000);
+        assertThat(problems()).singleElement().asString().contains("lacks offset 1 of segment " + appender.segment());
+        scene.registry.trim(appender.segment());
+        scene.until("health forgets it", () -> problems().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-400, 400})
+    void aWrongClockNeitherDeletesNorDelaysDeleting(int days) {
+        scene.write(3, appender, neighbour);
+        scene.end(appender);
+        List.of("log-0", "log-1").forEach(name -> scene.services.node(name).skewClock(Duration.ofDays(days)));
+        scene.pass(20_000);
+        scene.services.kill("log-0");
+        scene.assertHolds(appender, 3);
+        scene.assertHolds(neighbour, 3);
+
+        List.of(appender, neighbour).forEach(each -> scene.registry.trim(each.segment()));
+        scene.until("cleanup", scene::isClean);
+    }
+}

@@ -1,0 +1,175 @@
+package dev.shardlog.objectlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimBucket.Verb;
+import dev.shardlog.testkit.TestAppender;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Listings that are late, or have empty pages. Shards 0 and 2 are on {@code log-0}. */
+class LateListingTest {
+    private static final Duration FOR_GOOD = Duration.ofDays(1);
+    private static final int MANY = 2 * (Watermarks.STRAGGLERS + Watermarks.STRIDE);
+
+    private final Scene scene = new Scene(2, Tunings.SMALL);
+    private final TestAppender appender = scene.open(0);
+
+    private void lag(Duration lag) {
+        scene.bucket.setListingLag(lag, lag);
+    }
+
+    private void assertRecovers(long tail) {
+        scene.services.kill("log-0");
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(tail);
+        scene.assertHolds(appender, tail);
+    }
+
+    @Test
+    void aTakeoverReadsPastTheLastObjectListed() {
+        scene.write(3, appender);
+        lag(FOR_GOOD);
+        scene.write(100, appender);
+        assertRecovers(103);
+    }
+
+    @Test
+    void aTakeoverFindsAnObjectThatLaterOnesWereListedBefore() {
+        lag(FOR_GOOD);
+        scene.write(1, appender);
+        lag(Duration.ZERO);
+        TestAppender neighbour = scene.open(2);
+        scene.write(MANY, neighbour);
+        scene.registry.trim(neighbour.segment());
+        scene.pass(5000);
+        assertRecovers(1);
+    }
+
+    @Test
+    void aTakeoverFindsObjectsBeyondAllThatCleanupHasDeleted() {
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", scene::isClean);
+        lag(FOR_GOOD);
+        scene.write(2, appender);
+        assertRecovers(2);
+    }
+
+    @Test
+    void cleanupWaitsForItsWatermarkToBeListed() {
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        lag(FOR_GOOD);
+        scene.registry.trim(earlier.segment());
+        scene.pass(5000);
+        scene.write(2, appender);
+        assertRecovers(2);
+    }
+
+    @Test
+    void aScanStartsAgainIfCleanupOvertakesIt() {
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        lag(FOR_GOOD);
+        scene.write(2, appender);
+        lag(Duration.ZERO);
+        scene.world.wires().drop(message -> !message.from().equals("writer") && message.to().equals("log-0"));
+        SimBucket.Rule slow = scene.bucket.hold(call ->
+                call.node().equals("log-1") && call.verb() == Verb.LIST && call.key().contains("shared/")
+                        && !call.key().equals(Keys.LOG));
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.until("the scan has listed the watermarks", () -> slow.hits() > 0);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", () -> scene.shared().size() == 2);
+        slow.lift();
+        assertThat(scene.world.await(tail)).isEqualTo(2);
+    }
+
+    @Test
+    void failedUploadsLeaveNoGapThatHidesLaterOnes() {
+        lag(FOR_GOOD);
+        SimBucket.Rule outage = scene.bucket.refuse(Scene::isUpload);
+        appender.appendBlocks(1);
+        scene.until("many uploads fail", () -> outage.hits() > 4 * Watermarks.STRIDE);
+        outage.lift();
+        scene.until("confirmation", appender::allDurable);
+        assertRecovers(1);
+    }
+
+    @Test
+    void anUploadThatVeryManyHaveOvertakenConfirmsNothing() {
+        SimBucket.Rule slow = scene.bucket.hold(Scene::isUpload);
+        appender.append(1, 10_000); // Too large to be carried again.
+        scene.until("the upload is on its way", () -> slow.hits() > 0);
+        scene.pass(15);
+        slow.stopMatching();
+        TestAppender neighbour = scene.open(2);
+        while (scene.shared().size() < Watermarks.STRAGGLERS + 2) {
+            neighbour.appendBlocks(1);
+            scene.pass(5);
+        }
+        scene.registry.trim(neighbour.segment());
+        scene.until("cleanup", scene::isClean);
+        assertThat(appender.durable()).isZero();
+
+        lag(FOR_GOOD);
+        slow.lift();
+        scene.until("confirmation", appender::allDurable);
+        assertRecovers(1);
+    }
+
+    @Test
+    void sharedObjectsStayUntilTheirPackIsListed() {
+        scene.write(3, appender);
+        scene.bucket.setListingLag(Duration.ofSeconds(20), Duration.ofSeconds(20));
+        scene.end(appender);
+        scene.until("a pack is stored", () -> !scene.bucket.keys(Keys.PACKS).isEmpty());
+        lag(Duration.ZERO);
+        scene.pass(10_000);
+        assertThat(scene.millisFor(() -> scene.assertHolds(appender, 3))).isLessThan(1000);
+
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        assertThat(scene.bucket.keys(Keys.PACKS)).hasSize(1);
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
+    void aReaderFindsUnlistedObjectsOfAnEndedSegment() {
+        lag(FOR_GOOD);
+        scene.write(3, appender);
+        scene.services.kill("log-0");
+        scene.end(appender);
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
+    void emptyPagesStopNeitherRecoveryNorReadsNorCleanup() {
+        scene.bucket.setEmptyPages(1);
+        scene.bucket.setPageSize(3);
+        scene.write(10, appender);
+        assertRecovers(10);
+        scene.end(appender);
+        scene.until("compaction", () -> scene.shared().isEmpty());
+        scene.services.losePowerAndRestart();
+        scene.assertHolds(appender, 10);
+        scene.registry.trim(appender.segment());
+        scene.until("cleanup", scene::isClean);
+    }
+
+    @Test
+    void oneWatermarkIsLeftForEachIncarnation() {
+        for (int number = 0; number < 3; number++) {
+            TestAppender next = scene.open(new SegmentId(2, 1, number));
+            scene.write(2, next);
+            scene.registry.trim(next.segment());
+            scene.until("cleanup", scene::isClean);
+        }
+        scene.pass(100);
+        long incarnation = scene.holder(appender).incarnation();
+        assertThat(scene.bucket.keys("watermarks/")).containsExactly(Keys.watermark(incarnation, 6));
+    }
+}

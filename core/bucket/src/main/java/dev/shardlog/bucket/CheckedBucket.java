@@ -1,0 +1,214 @@
+package dev.shardlog.bucket;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.runtime.Register;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bucket that is proved, at the start and from then on. Every user of a bucket goes through one.
+ *
+ * <p>No call reaches the store until its {@link BucketLabel} has been found, or after it has been missed. Each listing
+ * looks for the label again, so an emptied bucket never passes for one that holds nothing. What a {@link BucketTrial}
+ * finds is only reported: a bucket that refuses deletes still serves reads.
+ */
+public final class CheckedBucket implements Bucket {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckedBucket.class);
+    private static final Duration LABEL_PERIOD = Duration.ofSeconds(10);
+    private static final Duration UNPROVED_PERIOD = Duration.ofMillis(250);
+    private static final Duration FAULTY_PERIOD = Duration.ofSeconds(1);
+
+    /** A store that fails for less than this long is not worth a word. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    /** Cleanup and compaction wait for listings, so a lag of this much is reported. */
+    private static final Duration LISTING_PATIENCE = Duration.ofMinutes(1);
+
+    private enum Standing {
+        /** The label has been neither found nor missed. */
+        UNKNOWN,
+        PROVED,
+        REFUSED
+    }
+
+    private final Loop loop;
+    private final Bucket store;
+    private final BucketLabel label;
+    private final BucketTrial trial;
+    private final Duration trialPeriod;
+    private final Presence presence;
+    private Standing standing = Standing.UNKNOWN;
+    private Condition reported = Condition.STARTING;
+
+    /** Empty while all is well. */
+    private String fault = "it has not been checked yet";
+
+    /** The look for the label that is under way or was the last. Calls that come before the proof wait for it. */
+    private CompletableFuture<String> look;
+
+    private long triedAtNs;
+    private long failingSinceNs;
+    private long listedAtNs;
+    private boolean failing;
+
+    /**
+     * @param record holds the id of the label
+     * @param expected prefixes of which one must have a key, if there are any, for a bucket to be labelled
+     * @param trialPeriod the time between trials, each of which costs a put, a listing and a delete
+     */
+    public CheckedBucket(
+            Loop loop,
+            Bucket store,
+            Presence presence,
+            Register record,
+            Supplier<List<String>> expected,
+            Duration trialPeriod) {
+        this.loop = loop;
+        this.store = store;
+        this.presence = presence;
+        this.label = new BucketLabel(loop, store, record, expected);
+        this.trial = new BucketTrial(loop, store, presence.name());
+        this.trialPeriod = trialPeriod;
+        this.listedAtNs = loop.nowNs();
+        this.look = verifyLabel();
+        finishRound();
+    }
+
+    /** The node, with what is wrong with the bucket added to each of its reports. */
+    public Presence presence() {
+        return presence.reportingTo(this::report);
+    }
+
+    @Override
+    public boolean isRefused() {
+        return standing == Standing.REFUSED;
+    }
+
+    @Override
+    public CompletableFuture<Done> put(String key, byte[] contents) {
+        return ifProved(() -> store.put(key, contents));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key) {
+        return ifProved(() -> store.get(key));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
+        return ifProved(() -> store.get(key, offset, length));
+    }
+
+    @Override
+    public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
+        return ifProved(() ->
+                store.page(prefix, startAfter, token).thenCombine(orRetryLater(verifyLabel()), (page, found) -> page));
+    }
+
+    @Override
+    public CompletableFuture<Done> delete(List<String> keys) {
+        return ifProved(() -> store.delete(keys));
+    }
+
+    private <T> CompletableFuture<T> ifProved(Supplier<CompletableFuture<T>> call) {
+        return switch (standing) {
+            case PROVED -> call.get();
+            case UNKNOWN -> orRetryLater(look).thenCompose(found -> call.get());
+            case REFUSED -> failedFuture(unusable(fault));
+        };
+    }
+
+    /** An operator can put the bucket right, so no caller may take its state for final. */
+    private static CompletableFuture<String> orRetryLater(CompletableFuture<String> look) {
+        return look.exceptionally(error -> {
+            throw unusable(Failure.of(error).getMessage());
+        });
+    }
+
+    private static Failure unusable(String why) {
+        return Failure.retryable("the bucket cannot be used: " + why);
+    }
+
+    private CompletableFuture<String> verifyLabel() {
+        return label.verify().whenComplete((key, error) -> {
+            if (error == null) {
+                standing = Standing.PROVED;
+            } else if (!Failure.of(error).isTransient()) {
+                standing = Standing.REFUSED;
+                setFault(Failure.of(error).getMessage());
+            }
+        });
+    }
+
+    private void finishRound() {
+        loop.when(
+                look.thenCompose(this::tryIfDue),
+                done -> {
+                    failing = false;
+                    setFault("");
+                    scheduleRound(LABEL_PERIOD);
+                },
+                failure -> {
+                    failingSinceNs = failing ? failingSinceNs : loop.nowNs();
+                    failing = true;
+                    if (!failure.isTransient() || loop.hasElapsed(failingSinceNs, PATIENCE)) {
+                        setFault(failure.getMessage());
+                    }
+                    scheduleRound(standing == Standing.UNKNOWN ? UNPROVED_PERIOD : FAULTY_PERIOD);
+                });
+    }
+
+    private void scheduleRound(Duration pause) {
+        loop.schedule(pause, () -> {
+            look = verifyLabel();
+            finishRound();
+        });
+    }
+
+    private CompletableFuture<Done> tryIfDue(String labelKey) {
+        if (fault.isEmpty() && !failing && !loop.hasElapsed(triedAtNs, trialPeriod)) {
+            return Done.now();
+        }
+        triedAtNs = loop.nowNs();
+        return trial.run().thenCompose(done -> store.isListed(labelKey)).thenApply(listed -> {
+            if (listed) {
+                listedAtNs = loop.nowNs();
+            } else if (loop.hasElapsed(listedAtNs, LISTING_PATIENCE)) {
+                throw Failure.invalid("its listings leave out " + labelKey + ", which a get finds");
+            }
+            return Done.DONE;
+        });
+    }
+
+    private void setFault(String now) {
+        if (fault.isEmpty() && !now.isEmpty()) {
+            LOG.warn("the bucket is unfit: {}", now);
+        }
+        if (!now.equals(fault)) {
+            fault = now;
+            report(reported);
+        }
+    }
+
+    private void report(Condition condition) {
+        reported = condition;
+        List<String> problems = new ArrayList<>(condition.problems());
+        if (!fault.isEmpty()) {
+            problems.add(Condition.BUCKET_PROBLEM + fault);
+        }
+        presence.report(new Condition(condition.waitingFor(), condition.figures(), problems));
+    }
+}
