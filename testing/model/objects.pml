@@ -1,4 +1,4 @@
-/* The object log: Uploader, Fences and Survey. Each position is one object, and PUTs land late and in any order. */
+/* The object log: Uploader, Fences and BucketScan. Each position is one object, and PUTs land late and in any order. */
 
 byte landed[SEGMENTS]; /* a bit for each position */
 bit fenceInStore[SEGMENTS];
@@ -53,7 +53,10 @@ proctype ObjectSealer(byte me) {
     do
     :: d_step { SEALS_ON(OBJECTS); fenceInStore[sealing[me]] = 1; }
     :: d_step { SEALS_ON(OBJECTS); fenceInMetadata[sealing[me]] = 1; }
-    :: d_step { /* A listing is no snapshot: it sees one key at a time. The tail is the first gap. */
+#ifdef WITHOUT_GETS_PAST_LISTING
+    :: d_step { SEALS_ON(OBJECTS) && MAY_LIST && !done; done = 1; } /* A late listing stops short. */
+#endif
+    :: d_step { /* A scan is no snapshot: a listing or a GET sees one key at a time. The tail is the first gap. */
            SEALS_ON(OBJECTS) && MAY_LIST && !done;
            if :: OBJECTS_HOLD(sealing[me], CURSOR) -> listed++ :: else -> done = 1 fi;
        }

@@ -1,11 +1,11 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.objectlog.PackDraft.Source;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -139,8 +139,8 @@ final class Compactor {
                 missing.add(object);
                 sources.forEach(source -> setAside(source, Failure.unknown("it is gone")));
             } else {
-                sources.forEach(
-                        source -> copy(catalog, source, range.get(), source.extent().at() - from));
+                sources.forEach(source ->
+                        copy(catalog, source, range.get(), source.extent().at() - from));
             }
             return Done.DONE;
         });
@@ -164,7 +164,8 @@ final class Compactor {
                         .toList()))
                 .thenAccept(copies -> {
                     if (copies.stream()
-                            .anyMatch(blocks -> !blocks.isEmpty() && blocks.getLast().nextOffset() >= damaged.next())) {
+                            .anyMatch(blocks ->
+                                    !blocks.isEmpty() && blocks.getLast().nextOffset() >= damaged.next())) {
                         catalog.release(segment, damaged::equals);
                     }
                 });

@@ -71,7 +71,8 @@ public final class ObjectLog {
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
-            presence.report(new Condition(intake().isStalled() ? STALLED : "", Map.of(), losses.problems()));
+            List<String> problems = bucket.isRefused() ? List.of() : losses.problems();
+            presence.report(new Condition(intake().isStalled() ? STALLED : "", Map.of(), problems));
         });
     }
 

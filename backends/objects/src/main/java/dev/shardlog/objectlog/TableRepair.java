@@ -1,10 +1,10 @@
 package dev.shardlog.objectlog;
 
-import java.util.stream.IntStream;
 import dev.shardlog.loglet.Block;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,9 @@ final class TableRepair {
         if (object.length == Table.bytesFor(0)) {
             Table empty = new Table(sequence, List.of());
             byte[] sound = empty.allocateObject();
-            long wrong = IntStream.range(0, sound.length).filter(at -> sound[at] != object[at]).count();
+            long wrong = IntStream.range(0, sound.length)
+                    .filter(at -> sound[at] != object[at])
+                    .count();
             return wrong > 1 ? Optional.empty() : Optional.of(empty);
         }
         for (int count = 1; Table.bytesFor(count) < object.length; count++) {

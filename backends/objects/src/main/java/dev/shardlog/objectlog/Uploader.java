@@ -1,8 +1,8 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Proving a bucket. It is tested here because the simulated store depends on the bucket's module. */
 class CheckedBucketTest {
-    private enum Flaw {
+    enum Flaw {
         NONE,
         DENIES_DELETES,
         IGNORES_DELETES,
@@ -84,7 +84,8 @@ class CheckedBucketTest {
         assertThatThrownBy(() -> world.await(call))
                 .hasMessageContaining("wrong bucket, or has been emptied")
                 .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.isTransient()).isTrue());
+                        Failure.class,
+                        failure -> assertThat(failure.isTransient()).isTrue());
     }
 
     @Test
@@ -129,7 +130,8 @@ class CheckedBucketTest {
     @Test
     void aBucketFromBeforeLabelsIsAdoptedOnlyIfItHoldsTheOpenSegments() throws IOException {
         FormatTest.loadFirstVersion(right);
-        long incarnation = Keys.parseIncarnation(right.keys(Keys.LOG).getFirst()).orElseThrow();
+        long incarnation =
+                Keys.parseIncarnation(right.keys(Keys.LOG).getFirst()).orElseThrow();
         Placement placement = new Placement(List.of(new Placement.Holder("gone", incarnation)));
         stored.add(new Registry.Linked(new SegmentId(0, 1, 0), placement, new Fate.Ended(4)));
         stored.add(new Registry.Linked(new SegmentId(1, 1, 0), placement, new Fate.Open()));

@@ -38,8 +38,8 @@ class DamageTest {
 
     /** Stores one run of three blocks in two objects. */
     private void writeTwoCopies() {
-        SimBucket.Rule lost = bucket.holdReplies(
-                call -> Scene.isUpload(call) && call.key().endsWith("0000"));
+        SimBucket.Rule lost =
+                bucket.holdReplies(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
         for (int block = 0; block < 3; block++) {
             appender.append(1, 100);
         }
@@ -85,8 +85,8 @@ class DamageTest {
         scene.services.kill("log-0");
         String key = scene.shared().getFirst();
         byte[] sound = bytesOf(key);
-        SimBucket.Rule failing =
-                bucket.refuse(call -> storeFails && call.verb() == Verb.GET && call.key().equals(key));
+        SimBucket.Rule failing = bucket.refuse(
+                call -> storeFails && call.verb() == Verb.GET && call.key().equals(key));
         bucket.replace(key, new byte[sound.length]);
 
         assertThat(scene.sealAndFindTail(neighbour)).isEqualTo(1);
@@ -104,7 +104,8 @@ class DamageTest {
 
     @Test
     void aRunThatIsSentAgainDoesNotShowThatNothingFollowsIt() {
-        SimBucket.Rule never = bucket.hold(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
+        SimBucket.Rule never =
+                bucket.hold(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
         appender.append(1, 10_000); // Too large to be carried before its upload has failed.
         scene.until("the upload is on its way", () -> never.hits() > 0);
         scene.pass(30);
@@ -171,8 +172,8 @@ class DamageTest {
     @Test
     void aPackThatReadsBackWrongReplacesNothing() {
         scene.write(3, appender);
-        SimBucket.Rule stored = bucket.holdReplies(
-                call -> call.verb() == Verb.PUT && call.key().startsWith(Keys.PACKS));
+        SimBucket.Rule stored =
+                bucket.holdReplies(call -> call.verb() == Verb.PUT && call.key().startsWith(Keys.PACKS));
         scene.end(appender);
         scene.until("the pack lands", () -> stored.hits() > 0);
         damageBlock(bucket.keys(Keys.PACKS).getFirst(), 1);

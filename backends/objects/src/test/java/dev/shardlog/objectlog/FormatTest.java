@@ -114,7 +114,8 @@ class FormatTest {
             new String(fixture.readAllBytes(), StandardCharsets.US_ASCII)
                     .lines()
                     .map(line -> line.split(" ", 2))
-                    .forEach(line -> bucket.objects().put(line[0], HexFormat.of().parseHex(line[1])));
+                    .forEach(
+                            line -> bucket.objects().put(line[0], HexFormat.of().parseHex(line[1])));
         }
     }
 

@@ -77,10 +77,14 @@ class LateListingTest {
         lag(FOR_GOOD);
         scene.write(2, appender);
         lag(Duration.ZERO);
-        scene.world.wires().drop(message -> !message.from().equals("writer") && message.to().equals("log-0"));
-        SimBucket.Rule slow = scene.bucket.hold(call ->
-                call.node().equals("log-1") && call.verb() == Verb.LIST && call.key().contains("shared/")
-                        && !call.key().equals(Keys.LOG));
+        scene.world
+                .wires()
+                .drop(message ->
+                        !message.from().equals("writer") && message.to().equals("log-0"));
+        SimBucket.Rule slow = scene.bucket.hold(call -> call.node().equals("log-1")
+                && call.verb() == Verb.LIST
+                && call.key().contains("shared/")
+                && !call.key().equals(Keys.LOG));
         CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
         scene.until("the scan has listed the watermarks", () -> slow.hits() > 0);
         scene.registry.trim(earlier.segment());

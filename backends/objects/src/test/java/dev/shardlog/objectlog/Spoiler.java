@@ -25,8 +25,9 @@ final class Spoiler {
     }
 
     void spoilOne(Duration period) {
-        List<String> sound =
-                bucket.keys("log/").stream().filter(key -> !spoiled.contains(key)).toList();
+        List<String> sound = bucket.keys("log/").stream()
+                .filter(key -> !spoiled.contains(key))
+                .toList();
         if (sound.isEmpty()) {
             return;
         }
@@ -50,7 +51,8 @@ final class Spoiler {
 
     private void wreckFor(Duration period, String key, byte[] bytes) {
         bucket.replace(
-                key, random.nextBoolean() ? new byte[bytes.length] : Arrays.copyOf(bytes, random.nextInt(bytes.length)));
+                key,
+                random.nextBoolean() ? new byte[bytes.length] : Arrays.copyOf(bytes, random.nextInt(bytes.length)));
         world.after(period, () -> bucket.objects().replace(key, bytes));
     }
 
@@ -65,7 +67,8 @@ final class Spoiler {
                 && !runs.isEmpty()
                 && runs.stream()
                         .allMatch(run -> elsewhere.stream()
-                                .anyMatch(copy -> copy.segment().equals(run.segment()) && copy.offset() == run.offset()));
+                                .anyMatch(
+                                        copy -> copy.segment().equals(run.segment()) && copy.offset() == run.offset()));
     }
 
     private Table table(String key) {

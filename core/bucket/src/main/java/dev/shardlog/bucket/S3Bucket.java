@@ -20,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
 import software.amazon.awssdk.core.async.AsyncResponseTransformer;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -147,10 +148,15 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                         .thenApply(this::acknowledge));
     }
 
-    /** The SDK fails a 200 whose body is an S3 error. One from something that is no store lacks the object's tag. */
+    /** The SDK takes any 200 for success. A store that has stored an object answers with its tag, and with no body. */
     private Done acknowledge(PutObjectResponse stored) {
-        if (stored.eTag() == null) {
-            throw Failure.unknown("the store answered a put without an ETag, so it may not have stored it");
+        SdkHttpResponse http = stored.sdkHttpResponse();
+        boolean hasBody = http.firstMatchingHeader("Content-Length")
+                .map(length -> !length.equals("0"))
+                .orElseGet(() ->
+                        http.firstMatchingHeader("Content-Type").orElse("").contains("xml"));
+        if (stored.eTag() == null || hasBody) {
+            throw Failure.unknown("the store answered a put with a body or with no ETag, so it may not have stored it");
         }
         lastPutMadeVersion = stored.versionId() != null && !stored.versionId().equals("null");
         return Done.DONE;

@@ -32,7 +32,8 @@ class S3BucketTest {
     private static final String ERROR = "<Error><Code>InternalError</Code><Message>not stored</Message></Error>";
     private static final Map<String, String> TAGGED = Map.of("ETag", "\"1\"");
 
-    private record Asked(String method, String query, @Nullable String md5, String body) {}
+    private record Asked(
+            String method, String query, @Nullable String md5, String body) {}
 
     private record Answer(int status, Map<String, String> headers, String body) {}
 
@@ -135,8 +136,11 @@ class S3BucketTest {
                 : request.query().contains("token=two")
                         ? page(null, "three")
                         : request.query().contains("token=one") ? page("a", "two") : page(null, "one");
-        assertThat(await(any -> bucket.listAll("", ""))).extracting(Bucket.Item::key).containsExactly("a", "b");
-        assertThat(await(any -> bucket.list("", "")).items()).extracting(Bucket.Item::key).containsExactly("a");
+        List<Bucket.Item> all = await(any -> bucket.listAll("", ""));
+        assertThat(all).extracting(Bucket.Item::key).containsExactly("a", "b");
+        assertThat(await(any -> bucket.list("", "")).items())
+                .extracting(Bucket.Item::key)
+                .containsExactly("a");
 
         answers = request -> page(null, "same");
         assertUnknown(any -> bucket.listAll("", ""));

@@ -57,8 +57,8 @@ public final class BucketRecord implements Register {
                 .thenApply(state -> value)
                 .exceptionallyCompose(error -> {
                     Failure refusal = Failure.of(error);
-                    return read().thenApply(winner ->
-                            winner.orElseThrow(() -> Failure.retryable(refusal.getMessage())));
+                    return read().thenApply(
+                                    winner -> winner.orElseThrow(() -> Failure.retryable(refusal.getMessage())));
                 });
     }
 

@@ -1,7 +1,5 @@
 package dev.shardlog.gateway;
 
-import java.util.Map;
-import dev.shardlog.runtime.Condition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.ShardList.SegmentView;
@@ -11,7 +9,9 @@ import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -140,7 +140,8 @@ class ShardsTest {
     void refusesATargetWhoseBucketIsUnfitUnlessForced() {
         served.change(cluster -> cluster.conditions.put(
                 "object-log-2",
-                new Condition("", Map.of(), List.of("its clock is wrong", Condition.BUCKET_PROBLEM + "cannot delete"))));
+                new Condition(
+                        "", Map.of(), List.of("its clock is wrong", Condition.BUCKET_PROBLEM + "cannot delete"))));
         order("{'to': 'objects'}").isRefusal(409, "object-log-2: the bucket is unfit: cannot delete");
         assertNothingWasOrdered();
         assertThat(order("{'to': 'objects', 'force': true}").status()).isEqualTo(202);

@@ -1,14 +1,14 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.BucketRecord;
-import dev.shardlog.bucket.CheckedBucket;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.broker.Broker;
 import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
+import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
@@ -187,7 +187,9 @@ public final class SimCluster {
             case OBJECT_LOG -> {
                 CheckedBucket checked = new CheckedBucket(
                         node,
-                        strayBuckets.getOrDefault(name, bucket).view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
+                        strayBuckets
+                                .getOrDefault(name, bucket)
+                                .view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
                         presence,
                         BucketRecord.ofBackend(metadata, backend),
                         () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),

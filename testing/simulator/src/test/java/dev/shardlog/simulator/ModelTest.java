@@ -63,6 +63,7 @@ class ModelTest {
         "FENCE_CHECK, OBJECTS_TO_BROKERS",
         "CHECK_AFTER_PUT, OBJECTS_TO_BROKERS",
         "FENCE_BEFORE_LIST, OBJECTS_TO_BROKERS",
+        "GETS_PAST_LISTING, OBJECTS_TO_BROKERS",
         "BOTH_FENCES, OBJECTS_TO_BROKERS"
     })
     void removingAGuardBreaksAPromise(String guard, Bounds bounds) throws Exception {

@@ -93,7 +93,7 @@ class SwitchTrapsTest {
         scene.order(OBJECTS);
         scene.until("the link is held", () -> held.hits() > 0);
         Ack bridged = scene.call(0).await();
-        List<String> orphans = scene.cluster.bucket().keys("");
+        List<String> orphans = scene.cluster.bucket().keys("log/");
         assertThat(orphans).isNotEmpty();
         scene.cluster.node(old).kill();
         scene.order(BROKERS);

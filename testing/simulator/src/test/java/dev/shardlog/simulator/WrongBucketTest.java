@@ -45,8 +45,15 @@ class WrongBucketTest {
         scene.cluster.reboot(sound);
 
         writeToEveryShard();
-        assertThat(scene.cluster.condition(stray).problems()).singleElement().asString().contains("wrong bucket");
+        assertThat(scene.cluster.condition(stray).problems())
+                .singleElement()
+                .asString()
+                .contains("wrong bucket");
         assertThat(other.objects()).isEmpty();
+
+        scene.cluster.node(stray).kill();
+        scene.cluster.setBucket(stray, scene.cluster.bucket());
+        scene.cluster.reboot(stray);
         assertThat(scene.verify()).isEqualTo(8);
     }
 }

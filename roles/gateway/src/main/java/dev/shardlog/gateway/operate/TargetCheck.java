@@ -1,6 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,6 +9,7 @@ import dev.shardlog.client.api.SwitchOrder.Trial;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Surveyor;

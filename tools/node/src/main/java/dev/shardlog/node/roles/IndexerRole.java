@@ -1,8 +1,8 @@
 package dev.shardlog.node.roles;
 
-import dev.shardlog.cluster.BucketRecord;
-import dev.shardlog.bucket.CheckedBucket;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.shardlog.bucket.CheckedBucket;
+import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.indexer.IndexFolders;
 import dev.shardlog.indexer.Indexer;

@@ -1,11 +1,11 @@
 package dev.shardlog.node.roles;
 
-import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.BucketRecord;
-import dev.shardlog.bucket.CheckedBucket;
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BackendRegistry;
+import dev.shardlog.cluster.BucketRecord;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.node.Host;
 import dev.shardlog.node.Node;
 import dev.shardlog.objectlog.ObjectLog;

@@ -1,11 +1,11 @@
 package dev.shardlog.node.warmup;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.runtime.Done;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Never answers, so a snapshot that falls due during the warm-up neither happens nor fails. */
 final class SilentBucket implements Bucket {
