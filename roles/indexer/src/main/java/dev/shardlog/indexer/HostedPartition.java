@@ -1,5 +1,8 @@
 package dev.shardlog.indexer;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -24,27 +27,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One partition on one indexer, for the life of the node. It keeps a {@link Replica} open: from the local files if
- * they verify and the log still reaches back to them, and otherwise from the snapshot.
+ * One partition on one indexer, for the life of the node. It keeps a {@link Replica} open, by a {@link Recovery} each
+ * time one ends.
  */
 final class HostedPartition {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-    private record Opened(IndexStore store, Applier applier) {}
+    
 
     private final IndexerContext around;
     private final Partition partition;
     private final long bufferBytes;
     private final Replica.Lanes lanes;
     private final Snapshots snapshots;
-    private @Nullable Directory folder;
+    
     private @Nullable Replica replica;
+private long[] openedAt = {};
     private String opening = "opening its files";
     private boolean held = true;
 
     /** Whether nothing is open, or opening, or closing. */
     private boolean idle;
+
+    /** What the machine ran out of, until the replica has caught up and committed again. */
+    private @Nullable String shortage;
+
+    /** The manifest of the snapshot that the replica could not get, while it replays the log in its place. */
+    private @Nullable String passedOver;
 
     HostedPartition(IndexerContext around, Partition partition, long bufferBytes) {
         this.around = around;
@@ -53,6 +63,7 @@ final class HostedPartition {
         this.lanes = new Replica.Lanes(
                 around.loop().worker("apply-" + partition.id()), around.loop().worker("index-" + partition.id()));
         this.snapshots = new Snapshots(around, partition);
+new SnapshotScrubber(around, partition).start();
         open(true);
     }
 
@@ -68,114 +79,40 @@ final class HostedPartition {
     }
 
     private void open(boolean tryLocal) {
+        attempt(new Recovery(around, partition, lanes.index(), bufferBytes, tryLocal, step -> opening = step));
+    }
+
+    private void attempt(Recovery recovery) {
         if (!held) {
-            around.loop().detach(onFiles(() -> deleteFiles(folder())).whenComplete((done, error) -> idle = true));
+            around.loop().after(recovery.deleteFiles(), () -> idle = true);
             return;
         }
-        // The sync also brings the type of every field that the files can hold.
-        CompletableFuture<Opened> opened = around.metadata()
-                .sync()
-                .thenCompose(state -> onFiles(() -> new CheckedFolder(folder(), around.pages()))
-                        .thenCompose(files -> onFiles(() -> tryLocal && verifies(files, state))
-                                .thenCompose(usable -> usable ? Done.now() : rebuild(files, state))
-                                .thenCompose(ready -> onFiles(() -> openStore(files, state)))));
         around.loop()
                 .when(
-                        opened,
-                        parts -> {
+                        recovery.attempt(),
+                        opened -> {
+                            passedOver = opened.passedOver();
+openedAt = opened.store().positions();
                             replica = new Replica(
                                     around,
                                     partition,
                                     lanes,
-                                    parts.store(),
-                                    parts.applier(),
+                                    opened.store(),
+                                    opened.applier(),
                                     bufferBytes,
                                     this::reopen);
                             new SegmentScrubber(around.loop(), around.chores(), replica).start();
                         },
                         failure -> {
                             opening = "opening its files: " + failure.getMessage();
-                            around.loop().schedule(RETRY_PAUSE, () -> open(tryLocal));
+                            around.loop().schedule(RETRY_PAUSE, () -> attempt(recovery));
                         });
     }
 
-    private boolean verifies(CheckedFolder files, ClusterState state) {
-        try {
-            IndexStore.verify(files, state.settings().id(), partition);
-            return true;
-        } catch (IndexNotFoundException empty) {
-            return false;
-        } catch (IOException | IllegalArgumentException damaged) {
-            LOG.warn("partition {} will be rebuilt: {}", partition.id(), damaged.toString());
-            return false;
-        }
-    }
-
-    private CompletableFuture<Done> rebuild(CheckedFolder files, ClusterState state) {
-        Snapshot snapshot = Snapshot.of(state, partition);
-        if (snapshot == null) {
-            // With no snapshot, no indexer has let cleanup pass position 0.
-            return onFiles(() -> deleteFiles(files));
-        }
-        opening = "downloading its snapshot";
-        return new Download(around.bucket(), this::onFiles, files).run(snapshot).exceptionally(error -> {
-            Failure failure = Failure.of(error);
-            if (failure.kind() == Failure.Kind.GONE && !snapshot.damaged()) {
-                // This conflicts, as it should, if the snapshot has merely been replaced.
-                around.loop()
-                        .detach(around.metadata()
-                                .commit(snapshot.asDamaged()
-                                        .replacing(partition, Snapshot.versionOf(state, partition))));
-            }
-            throw failure;
-        });
-    }
-
-    private static Done deleteFiles(Directory files) throws IOException {
-        IndexFiles.keepOnly(files, Set.of());
-        return Done.DONE;
-    }
-
-    private Opened openStore(CheckedFolder files, ClusterState state) throws IOException {
-        IndexStore store = null;
-        try {
-            store = new IndexStore(
-                    files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
-            return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes));
-        } catch (IOException | RuntimeException trouble) {
-            // An open writer would keep its lock, and every later attempt would fail on that.
-            if (store != null) {
-                store.close();
-            }
-            IOException damage = files.damage();
-            if (damage != null) {
-                throw damage;
-            }
-            throw trouble;
-        }
-    }
-
-    /** Only for the index lane. */
-    private Directory folder() throws IOException {
-        if (folder == null) {
-            folder = around.folders().open(partition.id());
-        }
-        return folder;
-    }
-
-    private <T> CompletableFuture<T> onFiles(Callable<T> task) {
-        return lanes.index().run(() -> {
-            try {
-                return task.call();
-            } catch (IOException trouble) {
-                throw Failure.retryable(trouble.toString());
-            }
-        });
-    }
-
-    private void reopen(String reason, boolean tooOld) {
+private void reopen(String reason, boolean tooOld) {
         LOG.warn("opening partition {} again: {}", partition.id(), reason);
-        close("opening its files again: " + reason, tooOld);
+        shortage = Recovery.isShortage(reason) ? reason : shortage;
+close("opening its files again: " + reason, tooOld);
     }
 
     private void close(String why, boolean tooOld) {
@@ -192,7 +129,32 @@ final class HostedPartition {
         }
         if (replica != null) {
             snapshots.tick(replica);
+            noteProgress(replica);
         }
+    }
+
+    private void noteProgress(Replica open) {
+        if (open.lag().hasCaughtUp()) {
+            passedOver = null;
+            shortage = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt) ? null : shortage;
+            return;
+        }
+        Snapshot snapshot = passedOver == null ? null : Snapshot.of(around.metadata().state(), partition);
+        if (snapshot != null
+                && !snapshot.damaged()
+                && !snapshot.manifest().equals(passedOver)
+                && !Positions.reach(open.searchable(), snapshot.positions())) {
+            reopen("a new snapshot is ahead of its replay of the log", true);
+        }
+    }
+
+    /** What keeps health from green, although the replica may be serving. */
+    List<String> problems() {
+        List<String> problems = new ArrayList<>(snapshots.problems());
+        if (shortage != null) {
+            problems.add("cannot store partition " + partition.id() + ": " + shortage);
+        }
+        return problems;
     }
 
     /** Throws a transient failure while there is none. */
@@ -237,11 +199,11 @@ final class HostedPartition {
         return replica == null ? 0 : replica.failedWrites();
     }
 
-    /** By shard, the positions that both the local files and the snapshot in this state cover. */
+    /** By shard, the positions that both the local files and a sound snapshot in this state cover. */
     Map<Integer, Long> covered(ClusterState state) {
         Map<Integer, Long> covered = new TreeMap<>();
         Snapshot snapshot = Snapshot.of(state, partition);
-        if (replica != null && snapshot != null) {
+        if (replica != null && snapshot != null && !snapshot.damaged()) {
             for (int slot = 0; slot < partition.shards().size(); slot++) {
                 covered.put(
                         partition.shards().get(slot), Math.min(snapshot.positions()[slot], replica.committed()[slot]));

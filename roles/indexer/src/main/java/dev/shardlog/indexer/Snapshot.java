@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -15,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * at least as much of every shard.
  *
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
- * @param damaged whether a download found an object lost or wrong, so that the next upload must be a whole one
+ * @param damaged whether a download or a scrub found an object lost or wrong, so that the next upload must be a whole one
  */
 record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {
+private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
+
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
     static String keyOf(Partition partition) {
         return "snapshots/" + partition.id();
@@ -34,11 +38,21 @@ record Snapshot(String uploader, String manifest, long[] positions, boolean dama
         return new Command.Put(Map.of(key, version), Map.of(key, Wire.encode(this)), List.of());
     }
 
-    Snapshot asDamaged() {
+    /** Has the next upload be a whole one, unless this snapshot is no longer the partition's. */
+    void markDamaged(IndexerContext around, Partition partition, String why) {
+        ClusterState state = around.metadata().state();
+        Snapshot current = of(state, partition);
+        if (current != null && !current.damaged && current.manifest.equals(manifest)) {
+            LOG.warn("the snapshot of partition {} is damaged: {}", partition.id(), why);
+            around.loop().detach(around.metadata().commit(asDamaged().replacing(partition, versionOf(state, partition))));
+        }
+    }
+
+    private Snapshot asDamaged() {
         return new Snapshot(uploader, manifest, positions, true);
     }
 
-    /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
+/** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
     static Failure unusable(String why) {
         return new Failure(Failure.Kind.GONE, why);
     }

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Bytes;
@@ -30,33 +32,29 @@ record SnapshotManifest(List<Entry> files) {
         String packAt(long at) {
             return packKey(upload, (offset + at) / packBytes);
         }
+
+        /** The keys of the packs that hold the file, and how long each must be for that. */
+        Map<String, Long> leastPackSizes() {
+            Map<String, Long> sizes = new HashMap<>();
+            long end = offset + file.length();
+            for (long pack = offset / packBytes; pack * packBytes < end; pack++) {
+                sizes.put(packKey(upload, pack), Math.min(packBytes, end - pack * packBytes));
+            }
+            return sizes;
+        }
     }
 
     static String packKey(String upload, long number) {
         return upload + "/" + number;
     }
 
-    static CompletableFuture<SnapshotManifest> fetch(Bucket bucket, Snapshot snapshot) {
-        return require(bucket, snapshot.manifest()).thenApply(SnapshotManifest::decode);
-    }
-
-    static CompletableFuture<byte[]> require(Bucket bucket, String key) {
-        return bucket.get(key)
-                .thenApply(found -> found.orElseThrow(() -> Snapshot.unusable("the store has no object " + key)));
-    }
-
     Set<String> packKeys() {
         Set<String> keys = new HashSet<>();
-        for (Entry entry : files) {
-            for (long at = 0; at < entry.file().length(); at += entry.packBytes()) {
-                keys.add(entry.packAt(at));
-            }
-            keys.add(entry.packAt(entry.file().length() - 1));
-        }
+        files.forEach(entry -> keys.addAll(entry.leastPackSizes().keySet()));
         return keys;
     }
 
-    byte[] encode() {
+byte[] encode() {
         byte[] body = Wire.encode(this);
         return ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(MAGIC)

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -42,11 +43,13 @@ final class Snapshots {
     private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
 
     private static final int DELETES_PER_REQUEST = 1000;
+private static final int FAILED_UPLOADS_TO_REPORT = 2;
 
     private final IndexerContext around;
     private final Loop loop;
     private final Partition partition;
-    private final int place;
+    private final SnapshotObjects objects;
+private final int place;
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
@@ -59,12 +62,14 @@ final class Snapshots {
 
     private boolean uploading;
     private boolean committing;
-    private boolean failing;
+    private int failedUploads;
+private String lastFailure = "";
 
     Snapshots(IndexerContext around, Partition partition) {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
+this.objects = new SnapshotObjects(around, partition);
         this.place = Partition.all(around.metadata().state()).stream()
                 .map(Partition::id)
                 .toList()
@@ -95,7 +100,20 @@ final class Snapshots {
         }
     }
 
+    List<String> problems() {
+        Snapshot stored = Snapshot.of(around.metadata().state(), partition);
+        List<String> problems = new ArrayList<>();
+        if (stored != null && stored.damaged()) {
+            problems.add("the snapshot of partition " + partition.id() + " is damaged in the bucket, and no replica has replaced it yet");
+        }
+        if (failedUploads >= FAILED_UPLOADS_TO_REPORT) {
+            problems.add("cannot upload a snapshot of partition " + partition.id() + ": " + lastFailure);
+        }
+        return problems;
+    }
+
     private void noteNewSnapshot(ClusterState state) {
+        failedUploads = 0;
         version = Snapshot.versionOf(state, partition);
         current = Snapshot.of(state, partition);
         shareOfPeriod = loop.random().nextDouble(LEAST_SHARE_OF_PERIOD, 1);
@@ -145,19 +163,19 @@ final class Snapshots {
                 reusable()
                         .thenCompose(previous -> replica.pin()
                                 .thenCompose(
-                                        pin -> publish(new Upload(around, replica, name, pin, previous), pin, replaces)
+                                        pin -> publish(new Upload(around, objects, replica, name, pin, previous), pin, replaces)
                                                 .whenComplete((state, error) -> replica.unpin(pin)))),
                 state -> finish(null),
                 this::finish);
     }
 
-    /** The files that need no upload. */
+    /** The files that need no upload. An object that has been lost must not be inherited for ever. */
     private CompletableFuture<SnapshotManifest> reusable() {
         SnapshotManifest none = new SnapshotManifest(List.of());
         if (current == null || current.damaged()) {
             return completedFuture(none);
         }
-        return SnapshotManifest.fetch(around.bucket(), current).exceptionally(error -> {
+        return objects.manifestOf(current).thenCompose(objects::stillStored).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() != Failure.Kind.GONE) {
                 throw failure;
@@ -170,22 +188,25 @@ final class Snapshots {
         Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false);
         lastUploadBytes = upload.totalBytes();
         return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
-    }
+}
 
-    private void finish(@Nullable Failure failure) {
-        boolean failed = failure != null && failure.kind() != Failure.Kind.CONFLICT;
-        if (failure != null && failed && !failing) {
-            LOG.warn("cleanup waits for a snapshot of partition {}: {}", partition.id(), failure.getMessage());
+private void finish(@Nullable Failure failure) {
+        if (failure == null || failure.kind() == Failure.Kind.CONFLICT) {
+            failedUploads = 0;
+        } else {
+            lastFailure = failure.getMessage();
+            if (failedUploads++ == 0) {
+                LOG.warn("cleanup waits for a snapshot of partition {}: {}", partition.id(), lastFailure);
+            }
         }
-        failing = failed;
-        uploading = false;
+uploading = false;
         waitingSinceNs = loop.nowNs();
     }
 
     /**
      * Deletes the objects of uploads that meant to replace a version before this one, unless this one uses them. Such
      * an upload can never be published now, and a later snapshot inherits only from this one. So the rule holds
-     * however late it is acted on.
+     * however late it is acted on, and whatever any clock says.
      */
     private void sweep(Snapshot kept, long keptVersion) {
         Bucket bucket = around.bucket();
@@ -193,9 +214,9 @@ final class Snapshots {
         loop.detach(loop.retry(
                 SWEEP_DELAY,
                 () -> version == keptVersion,
-                () -> SnapshotManifest.fetch(bucket, kept)
+                () -> objects.manifestOf(kept)
                         .thenApply(SnapshotManifest::packKeys)
-                        .thenCompose(used -> bucket.listAll(Snapshot.keyOf(partition) + "/", "")
+                        .thenCompose(used -> objects.list()
                                 .thenCompose(items -> Futures.all(items.stream()
                                         .map(Bucket.Item::key)
                                         .filter(key -> key.compareTo(newer) < 0

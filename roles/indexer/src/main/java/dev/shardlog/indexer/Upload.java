@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Done;
@@ -24,7 +25,8 @@ final class Upload {
     private static final int ATTEMPTS_PER_OBJECT = 5;
 
     private final IndexerContext around;
-    private final Replica replica;
+    private final SnapshotObjects objects;
+private final Replica replica;
     private final String name;
     private final SnapshotManifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
@@ -33,7 +35,8 @@ final class Upload {
     private long sentOfFile;
 
     /** @param name the start of its objects' keys, never used before */
-    Upload(IndexerContext around, Replica replica, String name, IndexStore.Pin pin, SnapshotManifest previous) {
+    Upload(IndexerContext around, SnapshotObjects objects, Replica replica, String name, IndexStore.Pin pin, SnapshotManifest previous) {
+this.objects = objects;
         this.around = around;
         this.replica = replica;
         this.name = name;
@@ -88,11 +91,22 @@ final class Upload {
         int packBytes = around.tuning().packBytes();
         long left = totalBytes - number * packBytes;
         if (left <= 0) {
-            return put(manifestKey(), manifest.encode());
+            return checkInherited().thenCompose(stored -> put(manifestKey(), manifest.encode()));
         }
         return replica.run(around.chores(), () -> fill(new byte[(int) Math.min(left, packBytes)]))
                 .thenCompose(pack -> put(SnapshotManifest.packKey(name, number), pack))
                 .thenCompose(sent -> sendFrom(number + 1));
+    }
+
+    /** An upload can take long, so the objects that it reuses are looked for again at its end. */
+    private CompletableFuture<Done> checkInherited() {
+        SnapshotManifest inherited = new SnapshotManifest(manifest.files().stream().filter(entry -> !entry.upload().equals(name)).toList());
+        return objects.stillStored(inherited).thenApply(stored -> {
+            if (!stored.equals(inherited)) {
+                throw Failure.retryable("objects that it reuses have been deleted meanwhile");
+            }
+            return Done.DONE;
+        });
     }
 
     private byte[] fill(byte[] pack) throws IOException {

@@ -64,6 +64,7 @@ final class Rig {
     long nowMicros;
     int conflicts;
     int goneReads;
+boolean keepsWholeLog;
 
     Rig(long seed, int shards, int indexers) {
         world = new World(seed);
@@ -245,7 +246,7 @@ final class Rig {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
                 return reach().thenApply(woken -> {
-                    if (from < state.needed(shard)) {
+                    if (from < state.needed(shard) && !keepsWholeLog) {
                         goneReads++;
                         throw new Failure(Failure.Kind.GONE, "cleaned up");
                     }

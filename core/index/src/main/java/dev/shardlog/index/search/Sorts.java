@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import org.apache.lucene.search.SortedNumericSortField;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.store.Schema;
@@ -65,7 +66,7 @@ final class Sorts {
                                 level.descending(),
                                 level.greatest() ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
                                 level.missing() > 0 ? SortField.STRING_LAST : SortField.STRING_FIRST)
-                        : new SortField(field, new ByNumber(level), level.descending());
+                        : new SortedNumericSortField(field, SortField.Type.LONG, level.descending(), level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN, level.missing());
         };
     }
 
@@ -91,47 +92,6 @@ final class Sorts {
                     case null, default -> Key.of(levels.get(i).missing());
                 })
                 .toList();
-    }
-
-    /**
-     * Lucene's own, except that it does not read the field's index again when one tie displaces another, which rules out no
-     * more documents.
-     */
-    private static final class ByNumber extends FieldComparatorSource {
-        private final SortOrder level;
-
-        ByNumber(SortOrder level) {
-            this.level = level;
-        }
-
-        @Override
-        public FieldComparator<?> newComparator(String name, int hits, Pruning asked, boolean reversed) {
-            return new LongComparator(hits, name, level.missing(), reversed, asked) {
-                @Override
-                public LeafFieldComparator getLeafComparator(LeafReaderContext segment) throws IOException {
-                    return new LongLeafComparator(segment) {
-                        private @Nullable Long lastBottom;
-
-                        @Override
-                        protected NumericDocValues getNumericDocValues(LeafReaderContext leaf, String column)
-                                throws IOException {
-                            return SortedNumericSelector.wrap(
-                                    DocValues.getSortedNumeric(leaf.reader(), column),
-                                    level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN,
-                                    SortField.Type.LONG);
-                        }
-
-                        @Override
-                        public void setBottom(int slot) throws IOException {
-                            if (!value(slot).equals(lastBottom)) {
-                                lastBottom = value(slot);
-                                super.setBottom(slot);
-                            }
-                        }
-                    };
-                }
-            };
-        }
     }
 
     /** Ids have no column, since few searches sort by them and all writes would pay. It reads them from the documents. */

@@ -1,0 +1,249 @@
+package dev.shardlog.indexer;
+
+import java.util.Optional;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.query.Partition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.store.Directory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a partition once, from the first source that is sound: the local files, the snapshot, the snapshot with which a peer
+ * replaces a bad one, or the log if that still starts at 0. Its owner repeats {@link #attempt} until one succeeds.
+ */
+final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+    /** One read may have gone wrong by chance, and a download deletes what may be the best copy. */
+    private static final int LOCAL_ATTEMPTS = 2;
+
+    /** How long the log waits for a peer's snapshot, or for the store to return. Either is much quicker to open. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
+
+    /** @param passedOver the manifest of a snapshot that could not be had, if the log stood in for it */
+    record Opened(IndexStore store, Applier applier, @Nullable String passedOver) {}
+
+    /** A snapshot that could not be had: since when, when it was last tried, and why not. */
+    private record Miss(String manifest, long sinceNs, long lastNs, Failure why) {}
+
+    private final IndexerContext around;
+    private final Loop loop;
+    private final Partition partition;
+    private final Worker lane;
+    private final long bufferBytes;
+    private final Consumer<String> progress;
+    private int localAttempts;
+    private @Nullable Miss miss;
+
+    /** @param tryLocal false if the local files are known to be older than the log */
+    Recovery(IndexerContext around, Partition partition, Worker lane, long bufferBytes, boolean tryLocal, Consumer<String> progress) {
+        this.around = around;
+        this.loop = around.loop();
+        this.partition = partition;
+        this.lane = lane;
+        this.bufferBytes = bufferBytes;
+        this.progress = progress;
+        this.localAttempts = tryLocal ? LOCAL_ATTEMPTS : 0;
+    }
+
+    /** Whether the machine has run out of something, which says nothing against the files. Java has only the words. */
+    static boolean isShortage(String trouble) {
+        return trouble.contains("No space left") || trouble.contains("quota exceeded") || trouble.contains("Too many open files");
+    }
+
+    static List<String> replicasUp(ClusterState state, Partition partition) {
+        return state.shard(partition.id()).replicas().stream()
+                .filter(name -> state.members().get(name) instanceof Member member && member.up())
+                .toList();
+    }
+
+    CompletableFuture<Opened> attempt() {
+        // The sync also brings the type of every field that the files can hold.
+        return around.metadata()
+                .sync()
+                .thenCompose(state -> fromLocalFiles(state)
+                        .thenCompose(local -> local.isPresent() ? completedFuture(local.get()) : rebuild(state)));
+    }
+
+    CompletableFuture<Done> deleteFiles() {
+        return onFiles(() -> {
+            IndexFiles.keepOnly(folder(), Set.of());
+            return Done.DONE;
+        });
+    }
+
+    /** Empty if there are none, or they are no good. */
+    private CompletableFuture<Optional<Opened>> fromLocalFiles(ClusterState state) {
+        if (localAttempts == 0) {
+            return completedFuture(Optional.empty());
+        }
+        return onFiles(() -> {
+                    CheckedFolder files = folder();
+                    return DirectoryReader.indexExists(files) ? Optional.of(open(verified(files, state), state, null)) : Optional.<Opened>empty();
+                })
+                .handle((opened, error) -> {
+                    if (error != null) {
+                        Failure failure = Failure.of(error);
+                        if (isShortage(failure.getMessage()) || --localAttempts > 0) {
+                            throw failure;
+                        }
+                        LOG.warn("partition {} will be rebuilt: {}", partition.id(), failure.getMessage());
+                    }
+                    localAttempts = 0;
+                    return error == null ? opened : Optional.empty();
+                });
+    }
+
+    private CompletableFuture<Opened> rebuild(ClusterState state) {
+        Snapshot snapshot = Snapshot.of(state, partition);
+        if (snapshot == null) {
+            // With no snapshot, no indexer has let cleanup pass position 0.
+            return fromLog(state, null);
+        }
+        Miss last = miss != null && miss.manifest().equals(snapshot.manifest()) ? miss : null;
+        if (last != null && last.why().kind() == Failure.Kind.GONE && !loop.hasElapsed(last.lastNs(), DOWNLOAD_AGAIN)) {
+            return withoutSnapshot(state, snapshot, last);
+        }
+        if (last == null) {
+            progress.accept("downloading its snapshot");
+        }
+        return fromSnapshot(state, snapshot).exceptionallyCompose(error -> {
+            Failure failure = Failure.of(error);
+            if (isShortage(failure.getMessage())) {
+                throw failure;
+            }
+            if (failure.kind() == Failure.Kind.GONE) {
+                snapshot.markDamaged(around, partition, failure.getMessage());
+            }
+            miss = new Miss(snapshot.manifest(), last == null ? loop.nowNs() : last.sinceNs(), loop.nowNs(), failure);
+            return withoutSnapshot(state, snapshot, miss);
+        });
+    }
+
+    private CompletableFuture<Opened> fromSnapshot(ClusterState state, Snapshot snapshot) {
+        return onFiles(this::folder)
+                .thenCompose(files -> new Download(new SnapshotObjects(around, partition), this::onFiles, files)
+                        .run(snapshot)
+                        .thenCompose(downloaded -> onFiles(() -> openDownloaded(files, state, snapshot))));
+    }
+
+    /** Each file is as it was uploaded. If they read back so and still do not open, the snapshot is to blame, not the disk. */
+    private Opened openDownloaded(CheckedFolder files, ClusterState state, Snapshot snapshot) throws IOException {
+        Opened opened;
+        try {
+            opened = open(verified(files, state), state, null);
+        } catch (IOException | RuntimeException trouble) {
+            for (String name : files.listAll()) {
+                if (!name.equals(IndexWriter.WRITE_LOCK_NAME)) {
+                    files.verify(name);
+                }
+            }
+            if (files.damage() != null) {
+                throw trouble;
+            }
+            throw Snapshot.unusable("snapshot " + snapshot.manifest() + " does not open: " + trouble);
+        }
+        if (!Arrays.equals(opened.store().positions(), snapshot.positions())) {
+            opened.applier().close();
+            opened.store().close();
+            throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
+        }
+        return opened;
+    }
+
+    private CompletableFuture<Opened> withoutSnapshot(ClusterState state, Snapshot snapshot, Miss missed) {
+        boolean hopeless = missed.why().kind() == Failure.Kind.GONE
+                && replicasUp(state, partition).stream().allMatch(around.name()::equals);
+        if (!hopeless && !loop.hasElapsed(missed.sinceNs(), PATIENCE)) {
+            return failedFuture(missed.why());
+        }
+        return Futures.all(IntStream.range(0, partition.shards().size())
+                        .filter(slot -> snapshot.positions()[slot] > 0)
+                        .mapToObj(slot -> around.log().read(partition.shards().get(slot), 0, 1))
+                        .toList())
+                .exceptionally(error -> {
+                    throw Failure.retryable(missed.why().getMessage() + ", and the log cannot be read from its start: "
+                            + Failure.of(error).getMessage());
+                })
+                .thenCompose(whole -> {
+                    LOG.warn("partition {} will be rebuilt from the log: {}", partition.id(), missed.why().getMessage());
+                    return fromLog(state, snapshot.manifest());
+                });
+    }
+
+    private CompletableFuture<Opened> fromLog(ClusterState state, @Nullable String passedOver) {
+        return deleteFiles().thenCompose(deleted -> onFiles(() -> open(folder(), state, passedOver)));
+    }
+
+    /** Opens it anew each time, since it may have been deleted. Nothing holds its lock, whose file may be damaged too. */
+    private CheckedFolder folder() throws IOException {
+        Directory disk = around.folders().open(partition.id());
+        if (List.of(disk.listAll()).contains(IndexWriter.WRITE_LOCK_NAME)) {
+            disk.deleteFile(IndexWriter.WRITE_LOCK_NAME);
+        }
+        return new CheckedFolder(disk, around.pages());
+    }
+
+    private CheckedFolder verified(CheckedFolder files, ClusterState state) throws IOException {
+        IndexStore.verify(files, state.settings().id(), partition);
+        return files;
+    }
+
+    private Opened open(CheckedFolder files, ClusterState state, @Nullable String passedOver) throws IOException {
+        IndexStore store = null;
+        try {
+            store = new IndexStore(
+                    files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
+            return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes), passedOver);
+        } catch (IOException | RuntimeException trouble) {
+            // An open writer would keep its lock, and every later attempt would fail on that.
+            if (store != null) {
+                store.close();
+            }
+            IOException damage = files.damage();
+            if (damage != null) {
+                throw damage;
+            }
+            throw trouble;
+        }
+    }
+
+    /** Files that are sound one by one, but do not belong together, can make Lucene throw anything. */
+    private <T> CompletableFuture<T> onFiles(Callable<T> task) {
+        return lane.run(() -> {
+            try {
+                return task.call();
+            } catch (Failure expected) {
+                throw expected;
+            } catch (IOException | RuntimeException trouble) {
+                throw Failure.retryable(trouble.toString());
+            }
+        });
+    }
+}

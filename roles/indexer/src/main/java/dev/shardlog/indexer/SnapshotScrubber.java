@@ -1,0 +1,89 @@
+package dev.shardlog.indexer;
+
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.query.Partition;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads a partition's snapshot from the bucket, over and over and slowly, so that damage is found while a replica can still
+ * replace it. Of the replicas that are up, the first does this.
+ */
+final class SnapshotScrubber {
+    private static final long BYTES_PER_MILLISECOND = 256;
+    private static final Duration REST = Duration.ofMinutes(1);
+
+    private final IndexerContext around;
+    private final Loop loop;
+    private final Partition partition;
+    private final SnapshotObjects objects;
+
+    SnapshotScrubber(IndexerContext around, Partition partition) {
+        this.around = around;
+        this.loop = around.loop();
+        this.partition = partition;
+        this.objects = new SnapshotObjects(around, partition);
+    }
+
+    void start() {
+        loop.schedule(REST, () -> loop.after(pass(), this::start));
+    }
+
+    private CompletableFuture<Done> pass() {
+        Snapshot snapshot = toScrub();
+        return snapshot == null ? Done.now() : manifestOf(snapshot).thenCompose(manifest -> check(manifest.files()));
+    }
+
+    private @Nullable Snapshot toScrub() {
+        ClusterState state = around.metadata().state();
+        Snapshot snapshot = Snapshot.of(state, partition);
+        boolean first = Recovery.replicasUp(state, partition).stream().limit(1).anyMatch(around.name()::equals);
+        return first && snapshot != null && !snapshot.damaged() ? snapshot : null;
+    }
+
+    private CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {
+        return objects.manifestOf(snapshot).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() == Failure.Kind.GONE) {
+                snapshot.markDamaged(around, partition, failure.getMessage());
+            }
+            throw failure;
+        });
+    }
+
+    private CompletableFuture<Done> check(List<SnapshotManifest.Entry> files) {
+        PackReader reader = new PackReader(objects, around.chores(), files, (file, bytes, offset, length) -> {});
+        return readOn(reader).exceptionallyCompose(error -> goOnAfter(Failure.of(error), reader.unread()));
+    }
+
+    private CompletableFuture<Done> readOn(PackReader reader) {
+        return reader.isDone() || toScrub() == null
+                ? Done.now()
+                : reader.readPack()
+                        .thenCompose(bytes -> loop.sleep(Duration.ofMillis(bytes / BYTES_PER_MILLISECOND)))
+                        .thenCompose(rested -> readOn(reader));
+    }
+
+    /** A pass outlasts many snapshots, so a file that is gone counts only if the newest one still needs it. */
+    private CompletableFuture<Done> goOnAfter(Failure failure, List<SnapshotManifest.Entry> unread) {
+        Snapshot newest = toScrub();
+        if (newest == null) {
+            return Done.now();
+        }
+        if (failure.kind() != Failure.Kind.GONE) {
+            return loop.sleep(REST).thenCompose(rested -> check(unread));
+        }
+        return manifestOf(newest).thenCompose(manifest -> {
+            if (manifest.files().contains(unread.getFirst())) {
+                newest.markDamaged(around, partition, failure.getMessage());
+                return Done.now();
+            }
+            return check(unread.stream().filter(manifest.files()::contains).toList());
+        });
+    }
+}
