@@ -1,27 +1,17 @@
 package dev.shardlog.indexer;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.store.IndexFiles;
-import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.query.Partition;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import org.apache.lucene.index.IndexNotFoundException;
-import org.apache.lucene.store.Directory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,16 +24,14 @@ final class HostedPartition {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-    
-
     private final IndexerContext around;
     private final Partition partition;
     private final long bufferBytes;
     private final Replica.Lanes lanes;
     private final Snapshots snapshots;
-    
+
     private @Nullable Replica replica;
-private long[] openedAt = {};
+    private long[] openedAt = {};
     private String opening = "opening its files";
     private boolean held = true;
 
@@ -63,7 +51,7 @@ private long[] openedAt = {};
         this.lanes = new Replica.Lanes(
                 around.loop().worker("apply-" + partition.id()), around.loop().worker("index-" + partition.id()));
         this.snapshots = new Snapshots(around, partition);
-new SnapshotScrubber(around, partition).start();
+        new SnapshotScrubber(around, partition).start();
         open(true);
     }
 
@@ -92,7 +80,7 @@ new SnapshotScrubber(around, partition).start();
                         recovery.attempt(),
                         opened -> {
                             passedOver = opened.passedOver();
-openedAt = opened.store().positions();
+                            openedAt = opened.store().positions();
                             replica = new Replica(
                                     around,
                                     partition,
@@ -109,10 +97,10 @@ openedAt = opened.store().positions();
                         });
     }
 
-private void reopen(String reason, boolean tooOld) {
+    private void reopen(String reason, boolean tooOld) {
         LOG.warn("opening partition {} again: {}", partition.id(), reason);
         shortage = Recovery.isShortage(reason) ? reason : shortage;
-close("opening its files again: " + reason, tooOld);
+        close("opening its files again: " + reason, tooOld);
     }
 
     private void close(String why, boolean tooOld) {
@@ -136,10 +124,13 @@ close("opening its files again: " + reason, tooOld);
     private void noteProgress(Replica open) {
         if (open.lag().hasCaughtUp()) {
             passedOver = null;
-            shortage = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt) ? null : shortage;
+            shortage = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
+                    ? null
+                    : shortage;
             return;
         }
-        Snapshot snapshot = passedOver == null ? null : Snapshot.of(around.metadata().state(), partition);
+        Snapshot snapshot =
+                passedOver == null ? null : Snapshot.of(around.metadata().state(), partition);
         if (snapshot != null
                 && !snapshot.damaged()
                 && !snapshot.manifest().equals(passedOver)

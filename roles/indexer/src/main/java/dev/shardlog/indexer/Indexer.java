@@ -33,7 +33,7 @@ public final class Indexer {
     private static final Duration TICK = Duration.ofMillis(200);
     private static final Duration PASS_PERIOD = Duration.ofSeconds(1);
     private static final String WARMING = "warming up";
-private static final int MOST_PROBLEMS = 8;
+    private static final int MOST_PROBLEMS = 8;
 
     private final IndexerContext around;
     private final Presence presence;
@@ -121,8 +121,11 @@ private static final int MOST_PROBLEMS = 8;
                 .filter(reason -> !reason.isEmpty())
                 .findFirst()
                 .orElse(warm ? "" : WARMING);
-        List<String> problems = holdings.stream().flatMap(holding -> holding.problems().stream()).limit(MOST_PROBLEMS).toList();
-presence.report(new Condition(waitingFor, figures, problems));
+        List<String> problems = holdings.stream()
+                .flatMap(holding -> holding.problems().stream())
+                .limit(MOST_PROBLEMS)
+                .toList();
+        presence.report(new Condition(waitingFor, figures, problems));
     }
 
     private void follow(ClusterState state) {

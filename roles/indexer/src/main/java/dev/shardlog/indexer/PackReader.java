@@ -52,12 +52,13 @@ final class PackReader {
     /** Returns the pack's size. After a failure, the reader is of no more use. */
     CompletableFuture<Integer> readPack() {
         String key = unread.getFirst().packAt(readOfFile);
-        return objects.get(key).thenCompose(pack -> lane.run(() -> {
-            while (!isDone() && unread.getFirst().packAt(readOfFile).equals(key)) {
-                readPiece(unread.getFirst(), key, pack);
-            }
-            return pack.length;
-        }));
+        return objects.get(key)
+                .thenCompose(pack -> lane.run(() -> {
+                    while (!isDone() && unread.getFirst().packAt(readOfFile).equals(key)) {
+                        readPiece(unread.getFirst(), key, pack);
+                    }
+                    return pack.length;
+                }));
     }
 
     private void readPiece(SnapshotManifest.Entry entry, String key, byte[] pack) throws IOException {

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +47,8 @@ final class Recovery {
     private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
 
     /** @param passedOver the manifest of a snapshot that could not be had, if the log stood in for it */
-    record Opened(IndexStore store, Applier applier, @Nullable String passedOver) {}
+    record Opened(
+            IndexStore store, Applier applier, @Nullable String passedOver) {}
 
     /** A snapshot that could not be had: since when, when it was last tried, and why not. */
     private record Miss(String manifest, long sinceNs, long lastNs, Failure why) {}
@@ -62,7 +63,13 @@ final class Recovery {
     private @Nullable Miss miss;
 
     /** @param tryLocal false if the local files are known to be older than the log */
-    Recovery(IndexerContext around, Partition partition, Worker lane, long bufferBytes, boolean tryLocal, Consumer<String> progress) {
+    Recovery(
+            IndexerContext around,
+            Partition partition,
+            Worker lane,
+            long bufferBytes,
+            boolean tryLocal,
+            Consumer<String> progress) {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
@@ -74,7 +81,9 @@ final class Recovery {
 
     /** Whether the machine has run out of something, which says nothing against the files. Java has only the words. */
     static boolean isShortage(String trouble) {
-        return trouble.contains("No space left") || trouble.contains("quota exceeded") || trouble.contains("Too many open files");
+        return trouble.contains("No space left")
+                || trouble.contains("quota exceeded")
+                || trouble.contains("Too many open files");
     }
 
     static List<String> replicasUp(ClusterState state, Partition partition) {
@@ -105,7 +114,9 @@ final class Recovery {
         }
         return onFiles(() -> {
                     CheckedFolder files = folder();
-                    return DirectoryReader.indexExists(files) ? Optional.of(open(verified(files, state), state, null)) : Optional.<Opened>empty();
+                    return DirectoryReader.indexExists(files)
+                            ? Optional.of(open(verified(files, state), state, null))
+                            : Optional.<Opened>empty();
                 })
                 .handle((opened, error) -> {
                     if (error != null) {
@@ -192,7 +203,10 @@ final class Recovery {
                             + Failure.of(error).getMessage());
                 })
                 .thenCompose(whole -> {
-                    LOG.warn("partition {} will be rebuilt from the log: {}", partition.id(), missed.why().getMessage());
+                    LOG.warn(
+                            "partition {} will be rebuilt from the log: {}",
+                            partition.id(),
+                            missed.why().getMessage());
                     return fromLog(state, snapshot.manifest());
                 });
     }

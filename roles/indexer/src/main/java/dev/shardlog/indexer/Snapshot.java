@@ -1,7 +1,5 @@
 package dev.shardlog.indexer;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
@@ -11,6 +9,8 @@ import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The metadata's pointer to a partition's newest snapshot. Each one replaces the last by compare-and-set, and covers
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param damaged whether a download or a scrub found an object lost or wrong, so that the next upload must be a whole one
  */
 record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {
-private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
     static String keyOf(Partition partition) {
@@ -44,7 +44,8 @@ private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
         Snapshot current = of(state, partition);
         if (current != null && !current.damaged && current.manifest.equals(manifest)) {
             LOG.warn("the snapshot of partition {} is damaged: {}", partition.id(), why);
-            around.loop().detach(around.metadata().commit(asDamaged().replacing(partition, versionOf(state, partition))));
+            around.loop()
+                    .detach(around.metadata().commit(asDamaged().replacing(partition, versionOf(state, partition))));
         }
     }
 
@@ -52,7 +53,7 @@ private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
         return new Snapshot(uploader, manifest, positions, true);
     }
 
-/** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
+    /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */
     static Failure unusable(String why) {
         return new Failure(Failure.Kind.GONE, why);
     }

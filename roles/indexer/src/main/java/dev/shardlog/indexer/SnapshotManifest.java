@@ -1,17 +1,15 @@
 package dev.shardlog.indexer;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.shardlog.bucket.Bucket;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Where a snapshot's files are. An upload joins its new files into one stream and cuts that into packs of equal size,
@@ -54,7 +52,7 @@ record SnapshotManifest(List<Entry> files) {
         return keys;
     }
 
-byte[] encode() {
+    byte[] encode() {
         byte[] body = Wire.encode(this);
         return ByteBuffer.allocate(HEADER_BYTES + body.length)
                 .putInt(MAGIC)

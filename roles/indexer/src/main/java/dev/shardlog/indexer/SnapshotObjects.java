@@ -41,7 +41,8 @@ final class SnapshotObjects {
                     }
                     return bucket.listAll(key, "")
                             .thenCompose(answering -> bucket.get(key).exceptionally(again -> {
-                                throw Snapshot.unusable("the store cannot read " + key + ": " + Failure.of(again).getMessage());
+                                throw Snapshot.unusable("the store cannot read " + key + ": "
+                                        + Failure.of(again).getMessage());
                             }));
                 })
                 .thenApply(found -> found.orElseThrow(() -> Snapshot.unusable("the store has no object " + key)));
@@ -57,7 +58,8 @@ final class SnapshotObjects {
             return CompletableFuture.completedFuture(manifest);
         }
         return list().thenApply(items -> {
-            Map<String, Long> sizes = items.stream().collect(Collectors.toMap(Bucket.Item::key, Bucket.Item::size, Math::min));
+            Map<String, Long> sizes =
+                    items.stream().collect(Collectors.toMap(Bucket.Item::key, Bucket.Item::size, Math::min));
             return new SnapshotManifest(manifest.files().stream()
                     .filter(entry -> entry.leastPackSizes().entrySet().stream()
                             .allMatch(pack -> sizes.getOrDefault(pack.getKey(), 0L) >= pack.getValue()))

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
@@ -9,6 +8,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a partition's snapshot from the bucket, over and over and slowly, so that damage is found while a replica can still

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
@@ -12,6 +11,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,13 +43,13 @@ final class Snapshots {
     private static final Duration SWEEP_DELAY = Duration.ofSeconds(10);
 
     private static final int DELETES_PER_REQUEST = 1000;
-private static final int FAILED_UPLOADS_TO_REPORT = 2;
+    private static final int FAILED_UPLOADS_TO_REPORT = 2;
 
     private final IndexerContext around;
     private final Loop loop;
     private final Partition partition;
     private final SnapshotObjects objects;
-private final int place;
+    private final int place;
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
@@ -63,13 +63,13 @@ private final int place;
     private boolean uploading;
     private boolean committing;
     private int failedUploads;
-private String lastFailure = "";
+    private String lastFailure = "";
 
     Snapshots(IndexerContext around, Partition partition) {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
-this.objects = new SnapshotObjects(around, partition);
+        this.objects = new SnapshotObjects(around, partition);
         this.place = Partition.all(around.metadata().state()).stream()
                 .map(Partition::id)
                 .toList()
@@ -104,7 +104,8 @@ this.objects = new SnapshotObjects(around, partition);
         Snapshot stored = Snapshot.of(around.metadata().state(), partition);
         List<String> problems = new ArrayList<>();
         if (stored != null && stored.damaged()) {
-            problems.add("the snapshot of partition " + partition.id() + " is damaged in the bucket, and no replica has replaced it yet");
+            problems.add("the snapshot of partition " + partition.id()
+                    + " is damaged in the bucket, and no replica has replaced it yet");
         }
         if (failedUploads >= FAILED_UPLOADS_TO_REPORT) {
             problems.add("cannot upload a snapshot of partition " + partition.id() + ": " + lastFailure);
@@ -162,9 +163,11 @@ this.objects = new SnapshotObjects(around, partition);
         loop.when(
                 reusable()
                         .thenCompose(previous -> replica.pin()
-                                .thenCompose(
-                                        pin -> publish(new Upload(around, objects, replica, name, pin, previous), pin, replaces)
-                                                .whenComplete((state, error) -> replica.unpin(pin)))),
+                                .thenCompose(pin -> publish(
+                                                new Upload(around, objects, replica, name, pin, previous),
+                                                pin,
+                                                replaces)
+                                        .whenComplete((state, error) -> replica.unpin(pin)))),
                 state -> finish(null),
                 this::finish);
     }
@@ -188,9 +191,9 @@ this.objects = new SnapshotObjects(around, partition);
         Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false);
         lastUploadBytes = upload.totalBytes();
         return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
-}
+    }
 
-private void finish(@Nullable Failure failure) {
+    private void finish(@Nullable Failure failure) {
         if (failure == null || failure.kind() == Failure.Kind.CONFLICT) {
             failedUploads = 0;
         } else {
@@ -199,7 +202,7 @@ private void finish(@Nullable Failure failure) {
                 LOG.warn("cleanup waits for a snapshot of partition {}: {}", partition.id(), lastFailure);
             }
         }
-uploading = false;
+        uploading = false;
         waitingSinceNs = loop.nowNs();
     }
 

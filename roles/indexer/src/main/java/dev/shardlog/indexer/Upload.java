@@ -1,9 +1,9 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,7 +26,7 @@ final class Upload {
 
     private final IndexerContext around;
     private final SnapshotObjects objects;
-private final Replica replica;
+    private final Replica replica;
     private final String name;
     private final SnapshotManifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
@@ -35,8 +35,14 @@ private final Replica replica;
     private long sentOfFile;
 
     /** @param name the start of its objects' keys, never used before */
-    Upload(IndexerContext around, SnapshotObjects objects, Replica replica, String name, IndexStore.Pin pin, SnapshotManifest previous) {
-this.objects = objects;
+    Upload(
+            IndexerContext around,
+            SnapshotObjects objects,
+            Replica replica,
+            String name,
+            IndexStore.Pin pin,
+            SnapshotManifest previous) {
+        this.objects = objects;
         this.around = around;
         this.replica = replica;
         this.name = name;
@@ -100,7 +106,9 @@ this.objects = objects;
 
     /** An upload can take long, so the objects that it reuses are looked for again at its end. */
     private CompletableFuture<Done> checkInherited() {
-        SnapshotManifest inherited = new SnapshotManifest(manifest.files().stream().filter(entry -> !entry.upload().equals(name)).toList());
+        SnapshotManifest inherited = new SnapshotManifest(manifest.files().stream()
+                .filter(entry -> !entry.upload().equals(name))
+                .toList());
         return objects.stillStored(inherited).thenApply(stored -> {
             if (!stored.equals(inherited)) {
                 throw Failure.retryable("objects that it reuses have been deleted meanwhile");

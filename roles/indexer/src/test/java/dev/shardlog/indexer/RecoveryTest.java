@@ -42,7 +42,8 @@ class RecoveryTest {
 
     private static void add(Rig rig, int documents) {
         IntStream.range(0, documents)
-                .forEach(n -> rig.append(Write.upsert("shop", "p" + rig.log.getFirst().size(), "{\"title\":\"oak " + n + "\"}")));
+                .forEach(n -> rig.append(
+                        Write.upsert("shop", "p" + rig.log.getFirst().size(), "{\"title\":\"oak " + n + "\"}")));
         rig.awaitCleanup();
     }
 
@@ -58,7 +59,9 @@ class RecoveryTest {
         return Stream.of(
                 Named.of("a flipped bit", rig -> rig.bucket.objects().get(oldestPack(rig))[100] ^= 1),
                 Named.of("a lost pack", rig -> rig.bucket.objects().remove(oldestPack(rig))),
-                Named.of("a lost manifest", rig -> rig.bucket.objects().remove(snapshot(rig).manifest())),
+                Named.of(
+                        "a lost manifest",
+                        rig -> rig.bucket.objects().remove(snapshot(rig).manifest())),
                 Named.of("another snapshot's manifest", rig -> {
                     byte[] older = rig.bucket.objects().get(snapshot(rig).manifest());
                     add(rig, 1);
@@ -67,7 +70,8 @@ class RecoveryTest {
                 }),
                 Named.of("a pack that the store cannot read", rig -> {
                     String pack = oldestPack(rig);
-                    rig.bucket.refuse(call -> call.verb() == SimBucket.Verb.GET && call.key().equals(pack));
+                    rig.bucket.refuse(call ->
+                            call.verb() == SimBucket.Verb.GET && call.key().equals(pack));
                 }));
     }
 
@@ -83,7 +87,9 @@ class RecoveryTest {
                 Duration.ofMinutes(2),
                 "health to be green",
                 () -> !snapshot(rig).damaged()
-                        && rig.conditions.values().stream().allMatch(node -> node.ready() && node.problems().isEmpty()));
+                        && rig.conditions.values().stream()
+                                .allMatch(
+                                        node -> node.ready() && node.problems().isEmpty()));
         rig.assertAgreesWithModel("shop");
     }
 
@@ -193,7 +199,9 @@ class RecoveryTest {
         add(rig, 1);
         rig.world.runFor(Duration.ofMinutes(3));
         assertThat(rig.bucket.keys(""))
-                .containsAll(SnapshotManifest.decode(rig.bucket.objects().get(snapshot(rig).manifest())).packKeys());
+                .containsAll(SnapshotManifest.decode(
+                                rig.bucket.objects().get(snapshot(rig).manifest()))
+                        .packKeys());
         assertSnapshotAloneSuffices(rig);
     }
 
@@ -203,7 +211,8 @@ class RecoveryTest {
         Rig rig = filled(1);
         MemoryFolders disk = rig.disks.get(FIRST).copy(rig.world.random(), 0);
         Directory folder = disk.open(0);
-        List<String> pair = Stream.of(folder.listAll()).filter(name -> name.endsWith(kind)).toList();
+        List<String> pair =
+                Stream.of(folder.listAll()).filter(name -> name.endsWith(kind)).toList();
         folder.rename(pair.get(0), "aside");
         folder.rename(pair.get(1), pair.get(0));
         folder.rename("aside", pair.get(1));

@@ -64,7 +64,7 @@ final class Rig {
     long nowMicros;
     int conflicts;
     int goneReads;
-boolean keepsWholeLog;
+    boolean keepsWholeLog;
 
     Rig(long seed, int shards, int indexers) {
         world = new World(seed);

@@ -1,6 +1,5 @@
 package dev.shardlog.index.search;
 
-import org.apache.lucene.search.SortedNumericSortField;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.index.store.Schema;
@@ -12,22 +11,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.FilterBinaryDocValues;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.FieldComparator;
 import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.FieldDoc;
-import org.apache.lucene.search.LeafFieldComparator;
 import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.search.TopFieldCollectorManager;
-import org.apache.lucene.search.comparators.LongComparator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +62,12 @@ final class Sorts {
                                 level.descending(),
                                 level.greatest() ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
                                 level.missing() > 0 ? SortField.STRING_LAST : SortField.STRING_FIRST)
-                        : new SortedNumericSortField(field, SortField.Type.LONG, level.descending(), level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN, level.missing());
+                        : new SortedNumericSortField(
+                                field,
+                                SortField.Type.LONG,
+                                level.descending(),
+                                level.greatest() ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN,
+                                level.missing());
         };
     }
 

@@ -198,16 +198,19 @@ final class Requests {
                         object("value_count", object("field", isA(any, "boolean") ? number : any)),
                         object("stats", object("field", column("long|integer|date"))));
             case 2 -> {
-                List<Double> cuts = some(3, () -> value(number).asDouble()).stream()
+                // OpenSearch does not round an edge as it rounds a float field's values, so these need no rounding.
+                List<Double> cuts = some(3, () -> (double) (float) value(number).asDouble()).stream()
                         .sorted()
                         .toList();
                 ArrayNode ranges = options.put("keyed", random.nextInt(5) == 0).putArray("ranges");
                 ranges.add(object("from", cuts.getLast(), "key", "top")).add(object("to", cuts.getFirst()));
-                ranges.add(object("from", cuts.getFirst(), "to", cuts.getLast() + 1));
+                ranges.add(object("from", cuts.getFirst(), "to", Math.ceil(cuts.getLast()) + 1));
                 yield object("range", options);
             }
             case 3 -> {
-                double widest = Stream.generate(() -> Math.abs(value(number).asDouble()))
+                // Nor does it reckon in decimals, so the edges are exact in binary.
+                double widest = Stream.generate(
+                                () -> Math.ceil(Math.abs(value(number).asDouble())))
                         .limit(300)
                         .reduce(1.0, Math::max);
                 options.put("interval", widest / one(2, 8));

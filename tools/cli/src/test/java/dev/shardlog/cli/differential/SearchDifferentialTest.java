@@ -29,8 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
 @ExtendWith(Servers.Shared.class)
 @Timeout(value = 20, unit = TimeUnit.MINUTES)
 class SearchDifferentialTest {
-    private static final long SEED = Long.getLong("differential.seed", 1);
-    private static final int SEARCHES = Integer.getInteger("differential.searches", 1500);
+    static final long SEED = Long.getLong("differential.seed", 1);
+    static final int SEARCHES = Integer.getInteger("differential.searches", 1500);
 
     @Test
     void generatedSearchesAgreeEvenAfterUpdatesAndDeletes(Servers servers) {
@@ -123,7 +123,7 @@ class SearchDifferentialTest {
         JsonNode facets = Api.JSON.readTree("""
                 {"brands": {"terms": {"field": "brand.keyword"}, "aggs": {"rating": {"stats": {"field": "rating"}}}},
                  "categories": {"terms": {"field": "category", "size": 20}},
-                 "prices": {"range": {"field": "price", "ranges": [{"to": 19.99}, {"from": 19.99, "to": 50}, {"from": 50}]}},
+                 "prices": {"range": {"field": "price", "ranges": [{"to": 20}, {"from": 20, "to": 50}, {"from": 50}]}},
                  "stars": {"histogram": {"field": "rating", "interval": 0.5}}}""");
         for (ObjectNode search : List.of(
                 object("query", object("match", object("title", text))),
@@ -167,7 +167,7 @@ class SearchDifferentialTest {
         }
     }
 
-    private static JsonNode mappingOf(Twins twins, String index) {
+    static JsonNode mappingOf(Twins twins, String index) {
         return twins.send("GET", "/" + index + "/_mapping", "")
                 .json()
                 .get(index)

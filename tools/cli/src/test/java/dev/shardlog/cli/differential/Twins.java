@@ -162,7 +162,7 @@ final class Twins {
         return narrowed;
     }
 
-    private static String nameOf(JsonNode hit) {
+    static String nameOf(JsonNode hit) {
         return hit.get("_index").asString() + ":" + hit.get("_id").asString();
     }
 
