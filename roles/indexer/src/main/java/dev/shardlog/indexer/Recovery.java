@@ -24,6 +24,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
@@ -88,7 +89,7 @@ final class Recovery {
 
     static List<String> replicasUp(ClusterState state, Partition partition) {
         return state.shard(partition.id()).replicas().stream()
-                .filter(name -> state.members().get(name) instanceof Member member && member.up())
+                .filter(name -> Stream.ofNullable(state.members().get(name)).anyMatch(Member::up))
                 .toList();
     }
 
