@@ -29,6 +29,7 @@ public final class Membership implements Presence {
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
+        metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
         loop.schedule(HEARTBEAT, this::beat);

@@ -35,6 +35,15 @@ public interface Metadata {
     /** Whether a leader has answered lately. A hint only. */
     boolean reachable();
 
+    /**
+     * The {@link ClusterClock cluster's time}, in microseconds since 1970. It can step back a little. Until
+     * {@link #knowsTime} it is this node's wall clock. Any thread may call.
+     */
+    long nowMicros();
+
+    /** Whether other nodes' clocks have been read. Nothing should be expired, or dated for expiry, before that. */
+    boolean knowsTime();
+
     /** What each running node last said of itself, by name. */
     CompletableFuture<Map<String, Condition>> conditions();
 }

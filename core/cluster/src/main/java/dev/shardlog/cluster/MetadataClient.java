@@ -62,6 +62,7 @@ public final class MetadataClient implements Metadata {
     private final Release release;
     private final ClientSession session;
     private final StateCopy copy;
+    private final ClusterClock clock;
     private final @Nullable MetadataClient sibling;
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
@@ -111,6 +112,7 @@ public final class MetadataClient implements Metadata {
         this.release = release;
         this.session = new ClientSession(loop);
         this.copy = new StateCopy(loop, release);
+        this.clock = sibling == null ? new ClusterClock(loop, network, this::state) : sibling.clock;
         copy.onChange(this::noticeMembers);
         loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
     }
@@ -167,6 +169,20 @@ public final class MetadataClient implements Metadata {
     @Override
     public boolean reachable() {
         return reachable || (sibling != null && sibling.reachable);
+    }
+
+    @Override
+    public long nowMicros() {
+        return clock.nowMicros();
+    }
+
+    @Override
+    public boolean knowsTime() {
+        return clock.isSet();
+    }
+
+    public ClusterClock clock() {
+        return clock;
     }
 
     @Override

@@ -9,8 +9,13 @@ import java.util.HexFormat;
  * so a shard that has forgotten old producers can refuse them rather than take them for new.
  */
 public record ProducerId(long issuedMicros, long nonce) {
+    /** For a client, which has only its own clock. */
     public static ProducerId issue(Loop loop) {
-        return new ProducerId(loop.wallMicros(), loop.random().nextLong());
+        return issue(loop, loop.wallMicros());
+    }
+
+    public static ProducerId issue(Loop loop, long nowMicros) {
+        return new ProducerId(nowMicros, loop.random().nextLong());
     }
 
     /** The id under which an idempotency key's first request is logged. A second one is then a resend or a conflict. */
@@ -26,6 +31,11 @@ public record ProducerId(long issuedMicros, long nonce) {
     /** Whether it stands for an idempotency key. Then {@code issuedMicros} is the issue time's negative. */
     public boolean isKey() {
         return issuedMicros < 0;
+    }
+
+    /** Whether it comes from {@link #claiming}. */
+    public boolean isClaim() {
+        return issuedMicros == -Long.MAX_VALUE;
     }
 
     public static ProducerId parse(String text) {

@@ -227,7 +227,7 @@ public final class IndexClient {
                     }
                     NameChange change = new NameChange(state);
                     plan.accept(change);
-                    tried.add(change.command(ProducerId.issue(access.loop)));
+                    tried.add(change.command(ProducerId.issue(access.loop, access.metadata.nowMicros())));
                     return access.metadata.commit(tried.getLast()).exceptionally(Access::retryConflict);
                 }))
                 .thenCompose(state -> Futures.all(tried.getLast().writes().keySet().stream()

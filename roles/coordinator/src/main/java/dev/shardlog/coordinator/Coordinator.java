@@ -64,11 +64,12 @@ public final class Coordinator {
         Duty clearing = new Duty(Clearance::plan);
         metadata.onChange(clearing::run);
         loop.every(TICK, clearing::run);
-        pace(new Pacer(loop));
+        pace(new Pacer(loop, metadata::nowMicros));
     }
 
     private void startTrimming() {
-        loop.every(TRIM_EVERY, new Duty(state -> Trimmer.plan(state, loop.wallMicros()))::run);
+        Trimmer trimmer = new Trimmer();
+        loop.every(TRIM_EVERY, new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata.nowMicros()) : Optional.empty())::run);
     }
 
     private void startWeighing(Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {

@@ -1,5 +1,6 @@
 package dev.shardlog.coordinator;
 
+import java.util.function.LongSupplier;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.OrderCommand.Steer;
@@ -35,9 +36,11 @@ final class Pacer {
     }
 
     private final Loop loop;
+    private final LongSupplier clock;
     private final Map<Long, Watch> watches = new TreeMap<>();
 
-    Pacer(Loop loop) {
+    Pacer(Loop loop, LongSupplier clock) {
+        this.clock = clock;
         this.loop = loop;
     }
 
@@ -104,6 +107,6 @@ final class Pacer {
     }
 
     private Command signed(String by, Command command) {
-        return new Command.Signed(by, loop.wallMicros(), command);
+        return new Command.Signed(by, clock.getAsLong(), command);
     }
 }

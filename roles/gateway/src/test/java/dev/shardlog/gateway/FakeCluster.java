@@ -194,6 +194,16 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
+    public long nowMicros() {
+        return loop.wallMicros();
+    }
+
+    @Override
+    public boolean knowsTime() {
+        return true;
+    }
+
+    @Override
     public boolean reachable() {
         return !metadataDown;
     }

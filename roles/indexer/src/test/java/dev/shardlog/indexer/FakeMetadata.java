@@ -60,6 +60,16 @@ final class FakeMetadata implements Metadata {
     }
 
     @Override
+    public long nowMicros() {
+        return node.wallMicros();
+    }
+
+    @Override
+    public boolean knowsTime() {
+        return true;
+    }
+
+    @Override
     public boolean reachable() {
         return !rig.cutFromMetadata.contains(node.name());
     }

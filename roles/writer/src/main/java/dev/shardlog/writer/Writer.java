@@ -147,6 +147,11 @@ public final class Writer {
         if (owned.isClosed()) {
             return;
         }
+        if (!metadata.knowsTime()) {
+            owned.waitFor("other nodes' clocks, to learn the cluster's time");
+            loop.schedule(TICK, () -> takeOver(owned));
+            return;
+        }
         Chain chain = metadata.state().shard(owned.number).chain();
         loop.when(new Takeover(loop, chain, chains, tuning.log()).run(), found -> resume(owned, found), failure -> {
             LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());

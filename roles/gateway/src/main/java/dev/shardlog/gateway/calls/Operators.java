@@ -9,15 +9,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** Signs operators' commands, so that the history says who gave them and when. */
 public final class Operators {
-    private final Loop loop;
     private final Metadata metadata;
 
-    public Operators(Loop loop, Metadata metadata) {
-        this.loop = loop;
+    public Operators(Metadata metadata) {
         this.metadata = metadata;
     }
 
     public CompletableFuture<ClusterState> commit(ApiCall call, Command command) {
-        return metadata.commit(new Command.Signed(call.caller().name(), loop.wallMicros(), command));
+        return metadata.commit(new Command.Signed(call.caller().name(), metadata.nowMicros(), command));
     }
 }

@@ -82,7 +82,7 @@ public final class Surveyor {
     }
 
     public long nowMicros() {
-        return loop.wallMicros();
+        return metadata.nowMicros();
     }
 
     /** Never fails. */
@@ -106,7 +106,7 @@ public final class Surveyor {
                             answering.join(),
                             waits.join().orElse(Map.of()),
                             obstacles(state),
-                            loop.wallMicros()));
+                            nowMicros()));
         });
     }
 

@@ -34,7 +34,7 @@ public final class FullDisks {
                     seenNs = loop.nowNs();
                     complaints = state.backends().keySet().stream()
                             .flatMap(backend -> new Room(state, conditions.orElse(Map.of()), backend)
-                                    .complaint(loop.wallMicros()).stream())
+                                    .complaint(metadata.nowMicros()).stream())
                             .collect(joining("; "));
                 })));
     }

@@ -59,6 +59,7 @@ final class ToyCluster {
                         List.of(new BackendSpec(BACKEND, Role.BROKER)),
                         BACKEND));
         this.metadata = new MetadataClient(loop, network, List.of(store));
+        metadata.clock().trustOwn();
         var _ = new Writer(
                 loop,
                 network.at(addressOf(WRITER)),

@@ -1,0 +1,203 @@
+package dev.shardlog.cluster;
+
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The cluster's time: the median of five members' wall clocks, read once a second and carried on by this node's
+ * monotonic clock. Whatever is dated or aged goes by it, so one wrong clock changes nothing, not even on its own node.
+ *
+ * <p>All nodes read the same members, so they agree. No leader takes part, and a node that reaches too few clocks keeps
+ * the time that it has.
+ */
+public final class ClusterClock {
+    /** To any node. The answer is its wall clock, in microseconds. */
+    @WireName("node.read-clock")
+    public record ReadClock() implements Request<Long> {}
+
+    private static final int SOURCES = 5;
+
+    /** The fewest clocks that outvote a wrong one. */
+    private static final int QUORUM = 3;
+
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration PERIOD_WHILE_UNSET = Duration.ofMillis(50);
+
+    /** A reading is off by at most half its round trip. */
+    private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(2);
+
+    /** How long a node that reaches only two clocks, which differ, waits for a third. */
+    private static final Duration TIE_PATIENCE = Duration.ofSeconds(3);
+
+    /** Clocks this close agree. A node whose clock agrees with the median uses its own, which it reads with no delay. */
+    private static final long AGREES_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private static final Duration REPORTED_SKEW = Duration.ofSeconds(3);
+    private static final long UNSET = Long.MIN_VALUE;
+
+    private final Loop loop;
+    private final Network network;
+    private final Supplier<ClusterState> state;
+
+    /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
+    private volatile long offsetMicros = UNSET;
+
+    private String self = "";
+    private long startedNs;
+
+    ClusterClock(Loop loop, Network network, Supplier<ClusterState> state) {
+        this.loop = loop;
+        this.network = network;
+        this.state = state;
+    }
+
+    /** Begins to read the others' clocks, and to show this one's. */
+    void start(String node) {
+        if (self.isEmpty()) {
+            self = node;
+            startedNs = loop.nowNs();
+            network.serve(ReadClock.class, asked -> CompletableFuture.completedFuture(loop.wallMicros()));
+            loop.execute(this::read);
+        }
+    }
+
+    /** For a cluster within one process, which has no other clock. */
+    public void trustOwn() {
+        offsetMicros = ownOffset();
+    }
+
+    boolean isSet() {
+        return offsetMicros != UNSET;
+    }
+
+    long nowMicros() {
+        long offset = offsetMicros;
+        return offset == UNSET ? loop.wallMicros() : offset + loop.nowNs() / 1000;
+    }
+
+    /** What health should say of this node's own clock. */
+    Optional<String> problem() {
+        Duration skew = Duration.of(loop.wallMicros() - nowMicros(), ChronoUnit.MICROS);
+        return skew.abs().compareTo(REPORTED_SKEW) < 0
+                ? Optional.empty()
+                : Optional.of("its clock is " + skew.abs().plusMillis(500).toSeconds() + " s "
+                        + (skew.isNegative() ? "behind" : "ahead of") + " the cluster's time");
+    }
+
+    private long ownOffset() {
+        return loop.wallMicros() - loop.nowNs() / 1000;
+    }
+
+    private void read() {
+        new Round(sources(state.get())).begin();
+    }
+
+    /** Processes on one machine share its clock, so the sources are spread over hosts and zones. */
+    static List<Member> sources(ClusterState state) {
+        List<Member> left = new ArrayList<>(
+                state.members().values().stream().filter(Member::up).toList());
+        List<Member> chosen = new ArrayList<>();
+        Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
+                .thenComparingLong(member -> sharing(chosen, member, other -> other.address().host()))
+                .thenComparingLong(member -> sharing(chosen, member, Member::zone))
+                .thenComparing(Member::name);
+        while (chosen.size() < SOURCES && !left.isEmpty()) {
+            chosen.add(left.stream().min(preferred).orElseThrow());
+            left.remove(chosen.getLast());
+        }
+        return chosen;
+    }
+
+    private static long sharing(List<Member> chosen, Member member, Function<Member, String> place) {
+        return chosen.stream().map(place).filter(place.apply(member)::equals).count();
+    }
+
+    /** One reading of each source. */
+    private final class Round {
+        private final List<Member> sources;
+        private final List<Long> readings = new ArrayList<>();
+        private boolean includesOwn;
+        private int open = 1;
+
+        Round(List<Member> sources) {
+            this.sources = sources;
+        }
+
+        void begin() {
+            for (Member source : sources) {
+                if (source.name().equals(self)) {
+                    includesOwn = true;
+                    readings.add(ownOffset());
+                } else {
+                    ask(source);
+                }
+            }
+            closeOne();
+        }
+
+        private void ask(Member source) {
+            long askedNs = loop.nowNs();
+            open++;
+            loop.when(
+                    network.call(source.address(), new ReadClock(), LONGEST_ROUND_TRIP),
+                    wallMicros -> {
+                        // If this node was paused, the answer can come before the timeout and yet be old.
+                        if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
+                            readings.add(wallMicros - (askedNs + (loop.nowNs() - askedNs) / 2) / 1000);
+                        }
+                        closeOne();
+                    },
+                    silent -> closeOne());
+        }
+
+        private void closeOne() {
+            open--;
+            // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
+            if (readings.size() >= QUORUM && (open == 0 || (!isSet() && allAgree(readings)))) {
+                adopt(lowerMedian(readings));
+            } else if (open == 0 && !isSet()) {
+                settleForLess();
+            }
+            if (open == 0) {
+                loop.schedule(isSet() ? PERIOD : PERIOD_WHILE_UNSET, ClusterClock.this::read);
+            }
+        }
+
+        /** With this node's clock as one more vote. Of two that differ it takes the earlier, which expires nothing. */
+        private void settleForLess() {
+            List<Long> votes = new ArrayList<>(readings);
+            if (!includesOwn) {
+                votes.add(ownOffset());
+            }
+            if (votes.size() >= QUORUM || (votes.size() == 2 && (allAgree(votes) || loop.hasElapsed(startedNs, TIE_PATIENCE)))) {
+                adopt(lowerMedian(votes));
+            }
+        }
+    }
+
+    private void adopt(long median) {
+        long own = ownOffset();
+        offsetMicros = allAgree(List.of(median, own)) ? own : median;
+    }
+
+    private static boolean allAgree(List<Long> readings) {
+        return Collections.max(readings) - Collections.min(readings) <= AGREES_MICROS;
+    }
+
+    private static long lowerMedian(List<Long> readings) {
+        return readings.stream().sorted().toList().get((readings.size() - 1) / 2);
+    }
+}

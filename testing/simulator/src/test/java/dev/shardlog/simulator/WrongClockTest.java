@@ -1,0 +1,90 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One wrong clock does no harm, and leaves no mark. */
+class WrongClockTest {
+    private final Scene scene = new Scene(1, BROKERS);
+
+    private void assertDatedRightly() {
+        long beforeMicros = scene.app.wallMicros();
+        assertThat(scene.call(0).await().timestamp()).isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-365, 365})
+    void noNodesClockDatesAWriteOrAnEnd(int days) {
+        for (String name : scene.cluster.names()) {
+            scene.cluster.node(name).skewClock(Duration.ofDays(days));
+            assertDatedRightly();
+            scene.runMillis(1500);
+            assertDatedRightly();
+            scene.cluster.node(name).skewClock(Duration.ZERO);
+            scene.runMillis(100);
+        }
+        scene.cluster.node(scene.owner(0)).skewClock(Duration.ofDays(days));
+        scene.allowCleanup();
+        long beforeMicros = scene.app.wallMicros();
+        var last = scene.open(0).id();
+        scene.switchTo(OBJECTS);
+        assertThat(scene.shard(0).chain().find(last).end().atMicros()).isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
+        scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
+    }
+
+    @Test
+    void aWriterThatStartsWithAWrongClockTakesOverByTheOthers() {
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.names().stream().filter(name -> !name.startsWith("writer")).forEach(scene.cluster::reboot);
+        scene.cluster.reboot("writer-1");
+        scene.cluster.node("writer-1").skewClock(Duration.ofDays(2));
+        assertDatedRightly();
+    }
+
+    @Test
+    void aCoordinatorThatIsAheadTrimsNothingEarly() {
+        scene.allowCleanup();
+        scene.cluster.names(Role.COORDINATOR).forEach(name -> scene.cluster.node(name).skewClock(Duration.ofDays(3)));
+        for (String backend : new String[] {OBJECTS, BROKERS, OBJECTS, BROKERS}) {
+            scene.call(0).await();
+            var last = scene.open(0).id();
+            scene.switchTo(backend);
+            long endedMicros = scene.shard(0).chain().find(last).end().atMicros();
+            scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
+            assertThat(scene.app.wallMicros() - endedMicros).isGreaterThanOrEqualTo(
+                    TimeUnit.MILLISECONDS.toMicros(scene.cluster.state().settings().retentionMillis()));
+        }
+    }
+
+    @Test
+    void aWriterThatIsAheadDuringACutForgetsNoKeyAndNoProducer() {
+        Scene.Call keyed = scene.new Call(ProducerId.claiming(7), 1, 0);
+        Scene.Call numbered = scene.call(0);
+        Ack claim = keyed.await();
+        Ack write = numbered.await();
+        scene.cluster.node(scene.owner(0)).skewClock(Duration.ofDays(2));
+        scene.runMillis(2000);
+        scene.switchTo(OBJECTS);
+        assertThat(keyed.await()).isEqualTo(claim);
+        assertThat(numbered.await()).isEqualTo(write);
+        assertDatedRightly();
+    }
+
+    @Test
+    void theClustersTimeFollowsWhenAllClocksAreSet() {
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).skewClock(Duration.ofHours(5)));
+        scene.app.skewClock(Duration.ofHours(5));
+        scene.runMillis(2000);
+        assertDatedRightly();
+    }
+}
