@@ -99,6 +99,13 @@ public record Batch(long position, Block block) {
         return payload.slice(checkpointAt(payload), payload.getInt(CHECKPOINT_SIZE_AT));
     }
 
+    /** Joins the pieces of one checkpoint. */
+    static ByteBuffer checkpointIn(List<Batch> pieces) {
+        ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.checkpoint().remaining()).sum());
+        pieces.forEach(piece -> whole.put(piece.checkpoint()));
+        return whole.flip();
+    }
+
     public List<Entry> entries() {
         ByteBuffer payload = payload();
         int from = payload.arrayOffset() + checkpointAt(payload) + payload.getInt(CHECKPOINT_SIZE_AT);

@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import dev.shardlog.runtime.Failure;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Backend;
@@ -31,9 +32,19 @@ public final class ChainReader {
         return blocks(segment, segment.offsetOf(from), segment.offsetOf(until), maxBytes);
     }
 
-    /** The batch at offset 0, which holds a checkpoint and no entries. */
-    CompletableFuture<Batch> opening(Segment segment) {
-        return blocks(segment, 0, 1, 1).thenApply(List::getFirst);
+    /** The batches that open a segment, each with a piece of its checkpoint and no entries. */
+    CompletableFuture<List<Batch>> opening(Segment segment) {
+        return opening(segment, new ArrayList<>());
+    }
+
+    private CompletableFuture<List<Batch>> opening(Segment segment, List<Batch> found) {
+        if (found.size() == segment.openingLength()) {
+            return CompletableFuture.completedFuture(found);
+        }
+        return blocks(segment, found.size(), segment.openingLength(), 1).thenCompose(more -> {
+            found.addAll(more);
+            return opening(segment, found);
+        });
     }
 
     Loglet loglet(Segment segment) {
@@ -42,21 +53,24 @@ public final class ChainReader {
 
     private CompletableFuture<List<Batch>> blocks(Segment segment, long offset, long limit, int maxBytes) {
         return loglet(segment).read(offset, limit, maxBytes).thenApply(blocks -> {
+            if (blocks.isEmpty() || offset < blocks.getFirst().offset() || offset >= blocks.getFirst().nextOffset()) {
+                throw nonsense(segment, offset, "nothing at that offset");
+            }
             long expected = blocks.getFirst().offset();
-            require(
-                    expected <= offset && offset < blocks.getFirst().nextOffset(),
-                    "a read starts where it was asked to");
             List<Batch> batches = new ArrayList<>(blocks.size());
             for (Block block : blocks) {
-                require(
-                        block.segment().equals(segment.storedAs())
-                                && block.offset() == expected
-                                && block.nextOffset() <= limit,
-                        "a read returns consecutive blocks of its segment, below its limit");
+                if (!block.segment().equals(segment.storedAs()) || block.offset() != expected || block.nextOffset() > limit) {
+                    throw nonsense(segment, offset, "offsets " + block.offset() + " to " + block.nextOffset() + " of " + block.segment());
+                }
                 expected = block.nextOffset();
-                batches.add(new Batch(segment.start() + block.offset() - 1, block));
+                batches.add(new Batch(segment.start() + block.offset() - segment.openingLength(), block));
             }
             return batches;
         });
+    }
+
+    private static Failure nonsense(Segment segment, long offset, String answer) {
+        return Failure.unknown("backend '" + segment.backend() + "' answered a read of segment " + segment.storedAs()
+                + " at offset " + offset + " with " + answer);
     }
 }

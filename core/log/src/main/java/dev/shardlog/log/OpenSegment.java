@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import java.util.ArrayDeque;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Block;
@@ -12,10 +13,15 @@ final class OpenSegment implements Loglet.Listener {
     final long openedNs;
     private final Loglet.Appender appender;
     private final Runnable onProgress;
+
+    /** Where each block above the durable length ends. */
+    private final ArrayDeque<Long> unconfirmed = new ArrayDeque<>();
+
     private long appendedLength;
     private long durableLength;
     private long bytes;
     private boolean broken;
+    private boolean misled;
 
     OpenSegment(Segment segment, Loglet loglet, long openedNs, Runnable onProgress) {
         this.segment = segment;
@@ -39,6 +45,7 @@ final class OpenSegment implements Loglet.Listener {
 
     private void send(Block block) {
         appendedLength = block.nextOffset();
+        unconfirmed.addLast(appendedLength);
         bytes += block.size();
         if (!broken) {
             appender.append(block);
@@ -47,8 +54,17 @@ final class OpenSegment implements Loglet.Listener {
 
     @Override
     public void durable(long tail) {
-        require(durableLength <= tail && tail <= appendedLength, "a durable tail rises, within what was appended");
-        durableLength = tail;
+        long edge = durableLength;
+        while (edge < tail && !unconfirmed.isEmpty()) {
+            edge = unconfirmed.removeFirst();
+        }
+        // A tail that falls, or lies at no block's edge, is nonsense. Nothing more from that appender is believed.
+        misled |= edge != tail;
+        if (misled) {
+            broken = true;
+        } else {
+            durableLength = tail;
+        }
         onProgress.run();
     }
 
@@ -68,6 +84,10 @@ final class OpenSegment implements Loglet.Listener {
 
     long durableLength() {
         return durableLength;
+    }
+
+    boolean hasDurableCheckpoint() {
+        return durableLength >= segment.openingLength();
     }
 
     long durableUntil() {

@@ -14,10 +14,11 @@ import java.util.Map;
  *
  * <pre>
  * 0       4        8      12      16      24       32         40      48
- * | epoch | number | copy | place | start | length | ended at | bytes | checkpointed 1 |
+ * | epoch | number | copy | place | start | length | ended at | bytes | flags 1 |
  * </pre>
  *
- * The copy is -1 if there is none, and the length is -1 while the segment is open.
+ * The copy is -1 if there is none, and the length is -1 while the segment is open. The lowest bit of the flags says
+ * whether it is checkpointed, and the others count its extra blocks.
  */
 record PackedChain(int shard, int epoch, int copies, List<Destination> places, byte[] rows) {
     private static final int ROW_BYTES = 49;
@@ -41,7 +42,7 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
                     .putLong(end.length())
                     .putLong(end.atMicros())
                     .putLong(end.bytes());
-            out.put((byte) (segment.checkpointed() ? 1 : 0));
+            out.put((byte) ((segment.extraBlocks() << 1) | (segment.checkpointed() ? 1 : 0)));
             shard = segment.id().shard();
             before = segment;
         }
@@ -59,13 +60,14 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
             Destination at = places.get(in.getInt());
             long start = in.getLong();
             Segment.End end = new Segment.End(in.getLong(), in.getLong(), in.getLong());
+            int flags = Byte.toUnsignedInt(in.get());
             segments.add(new Segment(
                     id,
                     copy == NONE ? null : Chain.copyId(shard, copy),
                     at.backend(),
                     at.placement(),
                     start,
-                    in.get() != 0,
+                    flags >> 1, (flags & 1) != 0,
                     end.length() == NONE ? null : end));
         }
         return new Chain(epoch, copies, List.copyOf(segments));

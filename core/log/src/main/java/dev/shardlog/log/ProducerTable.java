@@ -7,22 +7,26 @@ import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Tells new entries from resends in one shard. It covers pending entries too, and a checkpoint leaves those out.
- *
- * <p>An idempotency key is a producer with one request. Keys have a limit and a watermark of their own, so they can
- * neither crowd out producers nor expire them.
+ * Everything in it is bounded: producers, their receipts, what it knows of {@link ForgottenProducers forgotten ones},
+ * and {@link KeyTable idempotency keys}, which can neither crowd out producers nor expire them.
  *
  * <pre>
- * checkpoint: | as of position:8 | watermark:8 | producers:4 | producer... | keys' watermark:8, unless it is 0
+ * checkpoint: | as of position:8 | -2:8 | producers:4 | producer... | forgotten producers | keys
  * producer:   | issued:8 | nonce:8 | receipts:4 | receipt...
  * receipt:    | sequence:8 | position:8 | timestamp:8 | checksum:4
  * </pre>
+ *
+ * In the checkpoints of 0.2.0 and earlier, a watermark stands in place of the -2: any producer issued before it may have
+ * been forgotten. Their keys are among the producers, and nothing after those matters.
  */
 final class ProducerTable {
     /** What an offered entry is. */
@@ -35,21 +39,48 @@ final class ProducerTable {
     record Refused(Verdict verdict) implements Match {}
 
     private static final Match FRESH = new Fresh();
+    private static final long LAYOUT = -2;
     private static final int HEADER_BYTES = 20;
     private static final int PRODUCER_BYTES = 20;
     private static final int RECEIPT_BYTES = 28;
 
+    /** An id dated further ahead than this is kept until its time, and counts against a limit of its own. */
+    private static final long AHEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
+
+    /** An id dated further ahead than this is refused, so one that an earlier release took need not be kept. */
+    private static final long FAR_AHEAD_MICROS = TimeUnit.DAYS.toMicros(3650);
+
+    private static final long LIFETIME_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+
+    /** Once receipts are many, a producer that has sent this owner nothing for so long keeps only its last. */
+    private static final long DONE_AFTER_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+    /** They are many at this fraction of their limit. */
+    private static final int MANY_RECEIPTS_DIVISOR = 64;
+
+    private static final long SWEEP_EVERY_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private final Map<ProducerId, Receipts> histories = new HashMap<>();
-    private final Map<ProducerId, Receipts> keys = new HashMap<>();
+    private final ForgottenProducers forgotten = new ForgottenProducers();
+    private final KeyTable keys = new KeyTable();
     private final LogTuning tuning;
 
-    /** An unknown producer issued before this may be a forgotten one. */
-    private long watermarkMicros;
+    /** How many of the histories are dated ahead, as of the last sweep. */
+    private int datedAhead;
 
-    private long keyWatermarkMicros;
+    private int addedSinceSweep;
+    private long firstSweepMicros = Long.MAX_VALUE;
+    private long lastSweepMicros;
 
     ProducerTable(LogTuning tuning) {
         this.tuning = tuning;
+    }
+
+    /** A table for a shard whose checkpoints are lost. It refuses every producer issued so far. */
+    static ProducerTable forgetting(LogTuning tuning, long nowMicros) {
+        ProducerTable table = new ProducerTable(tuning);
+        table.forgotten.add(0, nowMicros, Long.MAX_VALUE);
+        return table;
     }
 
     /** The position that a checkpoint reflects everything below. */
@@ -57,126 +88,213 @@ final class ProducerTable {
         return checkpoint.getLong(0);
     }
 
-    static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint) {
-        ProducerTable table = new ProducerTable(tuning);
-        table.watermarkMicros = checkpoint.position(Long.BYTES).getLong();
-
+    static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint, long nowMicros) {
+        long layout = checkpoint.position(Long.BYTES).getLong();
+        // A watermark that lies ahead is a wrong clock's, and would refuse every producer until then.
+        ProducerTable table = layout > 0 ? forgetting(tuning, Math.min(layout - 1, nowMicros)) : new ProducerTable(tuning);
+        List<Map.Entry<ProducerId, Receipt>> oldKeys = new ArrayList<>();
         for (int producers = checkpoint.getInt(); producers > 0; producers--) {
-            Receipts history = table.historyOf(new ProducerId(checkpoint.getLong(), checkpoint.getLong()));
+            ProducerId producer = new ProducerId(checkpoint.getLong(), checkpoint.getLong());
+            Receipts history = new Receipts();
             for (int receipts = checkpoint.getInt(); receipts > 0; receipts--) {
                 history.add(checkpoint.getLong(), checkpoint.getLong(), checkpoint.getLong(), checkpoint.getInt(), 0);
             }
+            if (producer.isKey()) {
+                oldKeys.add(Map.entry(producer, history.last()));
+            } else {
+                table.histories.put(producer, history);
+            }
         }
-        table.keyWatermarkMicros = checkpoint.hasRemaining() ? checkpoint.getLong() : 0;
+        oldKeys.sort(Comparator.comparingLong(key -> key.getValue().position));
+        for (Map.Entry<ProducerId, Receipt> key : oldKeys) {
+            Receipt receipt = key.getValue();
+            table.keys.add(key.getKey(), receipt.position, receipt.timestamp, receipt.checksum).released();
+        }
+        if (layout == LAYOUT) {
+            table.forgotten.decode(checkpoint);
+            table.keys.decode(checkpoint);
+        }
         return table;
     }
 
-    Match match(Entry entry) {
+    /** It asks for the time only if the producer is a key or unknown. */
+    Match match(Entry entry, Supplier<Now> clock) {
         ProducerId producer = entry.producer();
-        Receipts history = tableOf(producer).get(producer);
-        if (history == null
-                && (producer.isKey()
-                        ? -producer.issuedMicros() < keyWatermarkMicros
-                        : producer.issuedMicros() < watermarkMicros)) {
-            return new Refused(Verdict.EXPIRED);
+        if (producer.isKey()) {
+            return matchKey(entry, clock.get());
         }
-        if (history == null || entry.sequence() > history.lastSequence()) {
-            long last = history == null ? 0 : history.lastSequence();
-            if (entry.window() > 0 && entry.sequence() != last + 1) {
-                return new Refused(Verdict.OUT_OF_ORDER);
-            }
-            return history == null && isFull(producer) ? new Refused(Verdict.OVERLOADED) : FRESH;
+        Receipts history = histories.get(producer);
+        if (history == null) {
+            return matchUnknown(entry, clock.get().clusterMicros());
+        }
+        if (entry.sequence() > history.lastSequence()) {
+            return entry.window() > 0 && entry.sequence() != history.lastSequence() + 1
+                    ? new Refused(Verdict.OUT_OF_ORDER)
+                    : FRESH;
         }
         Receipt original = history.find(entry);
         return original == null ? new Refused(Verdict.CONFLICT) : new Resend(original);
     }
 
-    Receipt add(Entry entry, long position, long timestamp) {
-        return historyOf(entry.producer()).add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
+    private Match matchUnknown(Entry entry, long nowMicros) {
+        long issuedMicros = entry.producer().issuedMicros();
+        long forgottenSequence = forgotten.lastSequence(issuedMicros);
+        if (entry.sequence() <= forgottenSequence) {
+            return new Refused(Verdict.EXPIRED);
+        }
+        boolean isAhead = issuedMicros > nowMicros + AHEAD_MICROS;
+        if (isAhead && (issuedMicros > nowMicros + FAR_AHEAD_MICROS || datedAhead >= tuning.producers() / 8)) {
+            return new Refused(Verdict.DATED_AHEAD);
+        }
+        // A window of 1 says that every earlier entry has been acknowledged, so a forgotten pipeline can go on.
+        boolean resumes = forgottenSequence > 0 && entry.window() == 1;
+        if (entry.window() > 0 && entry.sequence() != 1 && !resumes) {
+            return new Refused(Verdict.OUT_OF_ORDER);
+        }
+        return histories.size() - datedAhead >= tuning.producers() * 5L / 4 ? new Refused(Verdict.OVERLOADED) : FRESH;
     }
 
-    /** Whether enough producers are known that {@link #forget} should run before the table is full. */
-    boolean isCrowded() {
-        return hasManyProducers() || keys.size() > maxKeys() * 7L / 8;
+    private Match matchKey(Entry entry, Now now) {
+        ProducerId key = entry.producer();
+        Receipt original = keys.find(key, now);
+        if (original != null) {
+            return original.checksum == keyChecksum(entry) ? new Resend(original) : new Refused(Verdict.CONFLICT);
+        }
+        // A claim has no date: once it has expired, its key is free again.
+        if (!key.isClaim() && -key.issuedMicros() < now.clusterMicros() - LIFETIME_MICROS) {
+            return new Refused(Verdict.EXPIRED);
+        }
+        return keys.size() >= tuning.keys() ? new Refused(Verdict.TOO_MANY_KEYS) : FRESH;
+    }
+
+    /** A key has only one entry, so another sequence counts as other content. */
+    private static int keyChecksum(Entry entry) {
+        return entry.checksum() ^ Long.hashCode(entry.sequence() - 1);
+    }
+
+    Receipt add(Entry entry, long position, long timestamp, long nowMicros) {
+        ProducerId producer = entry.producer();
+        if (producer.isKey()) {
+            return keys.add(producer, position, timestamp, keyChecksum(entry));
+        }
+        Receipts history = histories.get(producer);
+        if (history == null) {
+            history = new Receipts();
+            histories.put(producer, history);
+            datedAhead += producer.issuedMicros() > nowMicros + AHEAD_MICROS ? 1 : 0;
+        }
+        addedSinceSweep++;
+        return history.add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
+    }
+
+    /** The last sequence that a producer has been given a position for; 0 if none is remembered. */
+    long lastSequence(ProducerId producer, Now now) {
+        if (producer.isKey()) {
+            return keys.find(producer, now) == null ? 0 : 1;
+        }
+        Receipts history = histories.get(producer);
+        return history == null ? 0 : history.lastSequence();
+    }
+
+    int keyCount() {
+        return keys.size();
+    }
+
+    /** Keeps the table within its limits. It is cheap unless there is something to do. */
+    void tidy(long released, Now now) {
+        keys.expire(now);
+        if (hasManyProducers()
+                || addedSinceSweep > tuning.receipts() / 4
+                || now.shardMicros() - lastSweepMicros > SWEEP_EVERY_MICROS) {
+            sweep(released, now);
+        }
     }
 
     private boolean hasManyProducers() {
-        return histories.size() > tuning.producers() * 9L / 8;
+        return histories.size() - datedAhead > tuning.producers() * 9L / 8;
     }
 
-    private int maxKeys() {
-        return tuning.producers() / 2;
-    }
+    /** Forgets the producers that have been idle too long, and the idlest others if there are many. */
+    void sweep(long released, Now now) {
+        keys.expire(now);
+        firstSweepMicros = Math.min(firstSweepMicros, now.shardMicros());
+        lastSweepMicros = now.shardMicros();
+        addedSinceSweep = 0;
+        long aheadMicros = now.clusterMicros() + AHEAD_MICROS;
+        long farMicros = now.clusterMicros() + FAR_AHEAD_MICROS;
+        histories.entrySet().removeIf(known -> known.getKey().issuedMicros() > farMicros && known.getValue().last().position < released);
+        datedAhead = (int) histories.keySet().stream().filter(producer -> producer.issuedMicros() > aheadMicros).count();
 
-    /**
-     * Forgets the producers that have been idle too long, and the idlest others if the table is crowded. One with a
-     * pending entry stays, and so does one issued by a clock that runs ahead, which would lock out its juniors.
-     */
-    void forget(long released, long nowMicros) {
-        long idleSince = nowMicros - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
-        forgetKeys(released, nowMicros);
-        long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept() : 0;
+        long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
+        long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(aheadMicros) : 0;
         histories.entrySet().removeIf(known -> {
             Receipt last = known.getValue().last();
             long issuedMicros = known.getKey().issuedMicros();
+            // One whose date has not come stays, or producers that are still to be issued might be taken for it.
             boolean goes = (last.position < crowdedBelow || last.timestamp < idleSince)
                     && last.position < released
-                    && issuedMicros < nowMicros;
+                    && issuedMicros < now.clusterMicros();
             if (goes) {
-                watermarkMicros = Math.max(watermarkMicros, issuedMicros + 1);
+                forgotten.add(issuedMicros, issuedMicros, last.sequence);
             }
             return goes;
         });
+        forgotten.compact(now.clusterMicros());
+        dropReceipts(released, now.shardMicros());
     }
 
-    private long lastPositionOfIdlestKept() {
-        long[] positions = histories.values().stream()
-                .mapToLong(history -> history.last().position)
+    private long lastPositionOfIdlestKept(long aheadMicros) {
+        long[] positions = histories.entrySet().stream()
+                .filter(known -> known.getKey().issuedMicros() <= aheadMicros)
+                .mapToLong(known -> known.getValue().last().position)
+                .sorted()
                 .toArray();
-        Arrays.sort(positions);
         return positions[positions.length - tuning.producers()];
     }
 
-    /** A key is never forgotten early. A table that is full of them refuses new ones instead. */
-    private void forgetKeys(long released, long nowMicros) {
-        long loggedBefore = nowMicros - TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
-        keys.entrySet().removeIf(known -> {
-            Receipt receipt = known.getValue().last();
-            long issuedMicros = -known.getKey().issuedMicros();
-            // A claim has no issue time: once it is forgotten, its key is free again.
-            boolean isClaim =
-                    known.getKey().equals(ProducerId.claiming(known.getKey().nonce()));
-            boolean isOver = receipt.position < released
-                    && receipt.timestamp < loggedBefore
-                    && (isClaim || issuedMicros < loggedBefore);
-            if (isOver && !isClaim) {
-                keyWatermarkMicros = Math.max(keyWatermarkMicros, issuedMicros + 1);
+    /** A pipeline that stops leaves its whole window behind. The idlest lose theirs, and a resend is then refused. */
+    private void dropReceipts(long released, long nowMicros) {
+        long spare = histories.values().stream().mapToLong(history -> history.size() - 1).sum();
+        long many = tuning.receipts() / MANY_RECEIPTS_DIVISOR;
+        if (spare <= many) {
+            return;
+        }
+        List<Receipts> idlestFirst = histories.values().stream()
+                .filter(history -> history.size() > 1)
+                .sorted(Comparator.comparingLong(history -> history.last().position))
+                .toList();
+        for (Receipts history : idlestFirst) {
+            boolean isDone = nowMicros - Math.max(history.last().timestamp, firstSweepMicros) > DONE_AFTER_MICROS;
+            if (spare <= (isDone ? many : tuning.receipts())) {
+                return;
             }
-            return isOver;
-        });
+            spare -= history.keepLastBelow(released);
+        }
+    }
+
+    /** At least the size of a checkpoint made now. */
+    int maxCheckpointBytes() {
+        int size = HEADER_BYTES + forgotten.encodedBytes() + keys.maxEncodedBytes();
+        for (Receipts history : histories.values()) {
+            size += PRODUCER_BYTES + RECEIPT_BYTES * history.size();
+        }
+        return size;
     }
 
     /** The table as it was before the entry at {@code asOf}, which must not lie below a released one. */
     byte[] checkpoint(long asOf) {
-        int size = HEADER_BYTES + Long.BYTES;
-        List<Map.Entry<ProducerId, Receipts>> all = new ArrayList<>(histories.entrySet());
-        all.addAll(keys.entrySet());
-        for (Map.Entry<ProducerId, Receipts> known : all) {
-            size += PRODUCER_BYTES + RECEIPT_BYTES * known.getValue().countBelow(asOf);
-        }
-        ByteBuffer out = ByteBuffer.allocate(size).position(HEADER_BYTES);
+        ByteBuffer out = ByteBuffer.allocate(maxCheckpointBytes()).position(HEADER_BYTES);
         int producers = 0;
-        for (Map.Entry<ProducerId, Receipts> known : all) {
+        for (Map.Entry<ProducerId, Receipts> known : histories.entrySet()) {
             if (known.getValue().first().position < asOf) {
                 producers++;
                 put(out, known.getKey(), known.getValue(), asOf);
             }
         }
-        if (keyWatermarkMicros != 0) {
-            out.putLong(keyWatermarkMicros);
-        }
-        size = out.position();
-        out.rewind().putLong(asOf).putLong(watermarkMicros).putInt(producers);
+        forgotten.encode(out);
+        keys.encode(out, asOf);
+        int size = out.position();
+        out.rewind().putLong(asOf).putLong(LAYOUT).putInt(producers);
         return Arrays.copyOf(out.array(), size);
     }
 
@@ -186,17 +304,5 @@ final class ProducerTable {
             out.putLong(receipt.sequence).putLong(receipt.position).putLong(receipt.timestamp);
             out.putInt(receipt.checksum);
         }
-    }
-
-    private boolean isFull(ProducerId newcomer) {
-        return tableOf(newcomer).size() >= (newcomer.isKey() ? maxKeys() : tuning.producers() * 5L / 4);
-    }
-
-    private Map<ProducerId, Receipts> tableOf(ProducerId producer) {
-        return producer.isKey() ? keys : histories;
-    }
-
-    private Receipts historyOf(ProducerId producer) {
-        return tableOf(producer).computeIfAbsent(producer, unknown -> new Receipts());
     }
 }

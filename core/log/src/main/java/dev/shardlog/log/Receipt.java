@@ -5,12 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Where an entry lies, kept for as long as its producer may resend it. */
 final class Receipt {
-    private final Receipts history;
+    /** What holds receipts. */
+    interface Keeper {
+        /** The entry is sure to stay in the log. Until then, a cut or a takeover may leave it out. */
+        void released(Receipt receipt);
+    }
+
+    private final Keeper keeper;
     final long sequence;
     final long position;
     final long timestamp;
     final int checksum;
-    private final int window;
+    final int window;
     /** The same producer's next. */
     @Nullable
     Receipt next;
@@ -18,8 +24,8 @@ final class Receipt {
     private @Nullable Waiter waiter;
     private int entry;
 
-    Receipt(Receipts history, long sequence, long position, long timestamp, int checksum, int window) {
-        this.history = history;
+    Receipt(Keeper keeper, long sequence, long position, long timestamp, int checksum, int window) {
+        this.keeper = keeper;
         this.sequence = sequence;
         this.position = position;
         this.timestamp = timestamp;
@@ -41,12 +47,8 @@ final class Receipt {
         }
     }
 
-    /**
-     * Drops the receipts that this entry's producer no longer needs. That must wait until the entry is sure to stay in
-     * the log: if a cut or a takeover left it out, the receipt before it would be the producer's last again.
-     */
     void released() {
-        history.dropBelow(sequence - Math.max(0, window - 1));
+        keeper.released(this);
         tell(Verdict.LOGGED);
     }
 }

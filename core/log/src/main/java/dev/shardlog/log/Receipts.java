@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
  * One producer's receipts in one shard, in order; at least one once it is in a table. Every entry consults them, and
  * they are seldom in the processor's cache, so a fresh entry needs to look at nothing but this object.
  */
-final class Receipts {
+final class Receipts implements Receipt.Keeper {
     private @Nullable Receipt first;
     private @Nullable Receipt last;
     private long lastSequence;
+    private int size;
     /** Resends come in order, so the search for one starts at the one before. */
     private @Nullable Receipt found;
 
@@ -25,6 +26,7 @@ final class Receipts {
         }
         last = receipt;
         lastSequence = sequence;
+        size++;
         return receipt;
     }
 
@@ -34,6 +36,10 @@ final class Receipts {
 
     Receipt last() {
         return requireNonNull(last);
+    }
+
+    int size() {
+        return size;
     }
 
     long lastSequence() {
@@ -61,13 +67,30 @@ final class Receipts {
         return count;
     }
 
-    void dropBelow(long sequence) {
-        while (first().sequence < sequence) {
-            Receipt dropped = first();
-            first = dropped.next;
-            // Or one that the collector has promoted would keep all its successors alive.
-            dropped.next = null;
-            found = null;
+    /** Drops the receipts that the producer no longer needs. */
+    @Override
+    public void released(Receipt receipt) {
+        long oldestNeeded = receipt.sequence - Math.max(0, receipt.window - 1);
+        while (first().sequence < oldestNeeded) {
+            dropFirst();
         }
+    }
+
+    /** Drops all but the last of the receipts below a position, and returns how many that was. */
+    int keepLastBelow(long position) {
+        int before = size;
+        while (size > 1 && requireNonNull(first().next).position < position) {
+            dropFirst();
+        }
+        return before - size;
+    }
+
+    private void dropFirst() {
+        Receipt dropped = first();
+        first = dropped.next;
+        // Or one that the collector has promoted would keep all its successors alive.
+        dropped.next = null;
+        found = null;
+        size--;
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
@@ -7,11 +8,12 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One link of a chain. Offset 0 of its loglet holds a checkpoint, and position {@code start + n} lies at offset
- * {@code n + 1}.
+ * One link of a chain. Its loglet opens with a checkpoint, in one block or more of one offset each. Position
+ * {@code start + n} lies {@code n} offsets after those.
  *
  * @param id its place in the chain
  * @param copy the id of the copy that has replaced it on another backend, if one has
+ * @param extraBlocks how many blocks the opening checkpoint has after its first
  * @param checkpointed whether the opening checkpoint is known to be durable and part of the segment
  * @param end null while the segment is open
  */
@@ -21,19 +23,36 @@ public record Segment(
         String backend,
         Placement placement,
         long start,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int extraBlocks,
         boolean checkpointed,
         @Nullable End end) {
+    /** {@link PackedChain} has seven bits for the number. Blocks grow instead. */
+    static final int MAX_OPENING_BLOCKS = 128;
     /**
      * Where a segment ends, recorded once.
      *
-     * @param length in offsets; 0 if not even the checkpoint counts
-     * @param atMicros when it ended, by its writer's clock
+     * @param length in offsets; less than the opening length if not even the checkpoint counts
+     * @param atMicros when it ended, by the cluster's time
      * @param bytes its size, or 0 if a takeover ended it
      */
     public record End(long length, long atMicros, long bytes) {}
 
+    /** A segment whose checkpoint is one block. */
+    public Segment(SegmentId id, @Nullable SegmentId copy, String backend, Placement placement, long start, boolean checkpointed, @Nullable End end) {
+        this(id, copy, backend, placement, start, 0, checkpointed, end);
+    }
+
     public static Segment open(SegmentId id, String backend, Placement placement, long start) {
         return new Segment(id, null, backend, placement, start, false, null);
+    }
+
+    Segment openingWith(int blocks) {
+        return new Segment(id, copy, backend, placement, start, blocks - 1, checkpointed, end);
+    }
+
+    /** The offsets that the opening checkpoint takes. */
+    public int openingLength() {
+        return 1 + extraBlocks;
     }
 
     /** The id under which its backend holds it, which is also the one that users see. */
@@ -42,12 +61,12 @@ public record Segment(
     }
 
     public long offsetOf(long position) {
-        return position - start + 1;
+        return position - start + openingLength();
     }
 
     /** The position that follows a prefix of {@code length} offsets. */
     public long positionAfter(long length) {
-        return start + Math.max(0, length - 1);
+        return start + Math.max(0, length - openingLength());
     }
 
     /** The first position that the segment does not hold, if it has ended. */
@@ -65,22 +84,22 @@ public record Segment(
 
     /** A roll keeps its place, and a long chain should hold that once in memory. */
     Segment sharingPlaceWith(Segment other) {
-        return liesWith(other) ? new Segment(id, copy, other.backend, other.placement, start, checkpointed, end) : this;
+        return liesWith(other) ? new Segment(id, copy, other.backend, other.placement, start, extraBlocks, checkpointed, end) : this;
     }
 
     Segment ended(End at) {
-        return new Segment(id, copy, backend, placement, start, at.length() > 0, at);
+        return new Segment(id, copy, backend, placement, start, extraBlocks, at.length() >= openingLength(), at);
     }
 
     Segment withCheckpoint() {
-        return new Segment(id, copy, backend, placement, start, true, end);
+        return new Segment(id, copy, backend, placement, start, extraBlocks, true, end);
     }
 
     Segment on(Placement holders) {
-        return new Segment(id, copy, backend, holders, start, checkpointed, end);
+        return new Segment(id, copy, backend, holders, start, extraBlocks, checkpointed, end);
     }
 
     Segment replacedBy(SegmentId copyId, Destination at) {
-        return new Segment(id, copyId, at.backend(), at.placement(), start, checkpointed, end);
+        return new Segment(id, copyId, at.backend(), at.placement(), start, extraBlocks, checkpointed, end);
     }
 }

@@ -1,5 +1,8 @@
 package dev.shardlog.log;
 
+import dev.shardlog.protocol.ProducerId;
+import java.util.function.Supplier;
+import java.util.Arrays;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +42,12 @@ public final class ShardLog {
 
         /** There is a {@link #proposal} or a {@link #newCheckpoint} to commit, or the segment has broken. */
         void needsAttention(ShardLog log);
+
+        /** The cluster's time. */
+        long nowMicros();
+
+        /** The {@link LogRecord#rules} of what is logged now. */
+        int rules();
     }
 
     private static final int BATCH_BYTES = 256 << 10;
@@ -58,6 +67,8 @@ public final class ShardLog {
     private final int shard;
     private final int epoch;
     private final ProducerTable producers;
+    private final ShardClock clock;
+    private final Supplier<Now> now;
 
     private final List<Entry> staged = new ArrayList<>();
     private final ArrayDeque<Batch> pending = new ArrayDeque<>();
@@ -67,7 +78,9 @@ public final class ShardLog {
     private long released;
     private long flushed;
     private long next;
-    private long timestamp;
+
+    /** When the newest batch was begun. */
+    private Now stamped;
 
     /** The chain's open segment; null until this owner's first link has committed. */
     private @Nullable OpenSegment current;
@@ -77,6 +90,9 @@ public final class ShardLog {
     private boolean checkpointRecorded;
     private long newestCheckpoint = -1;
     private long bytesUntilCheckpoint;
+
+    /** Whether a checkpoint is due that is too large to go with a batch. */
+    private boolean needsNewSegment;
 
     /** Proposes the link that ends what a takeover found. The log takes entries once {@link #isWritable}. */
     public ShardLog(
@@ -95,17 +111,19 @@ public final class ShardLog {
         this.shard = shard;
         this.epoch = epoch;
         this.producers = inheritance.producers;
-        this.timestamp = inheritance.timestamp;
+        this.clock = new ShardClock(loop, owner::nowMicros, inheritance.timestamp);
+        this.now = clock::now;
+        this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
         this.released = inheritance.last == null ? 0 : inheritance.last.positionAfter(inheritance.length);
         this.flushed = released;
         this.next = released;
         bridgeTo(first, inheritance.last, inheritance.length, 0);
     }
 
-    /** Logs a new entry, or answers a resend as its original is answered. Without room, only resends are taken. */
-    public void offer(Entry entry, Waiter waiter, int place, boolean hasRoom) {
+    /** Logs a new entry, or answers a resend as its original is answered. With a {@code refusal}, only resends are taken. */
+    public void offer(Entry entry, Waiter waiter, int place, @Nullable Verdict refusal) {
         require(isWritable(), "entries wait for the first link");
-        switch (producers.match(entry)) {
+        switch (producers.match(entry, now)) {
             case ProducerTable.Refused refused -> waiter.refuse(place, refused.verdict());
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
@@ -114,10 +132,10 @@ public final class ShardLog {
                 }
             }
             case ProducerTable.Fresh _ -> {
-                if (hasRoom) {
+                if (refusal == null) {
                     stage(entry).await(waiter, place);
                 } else {
-                    waiter.refuse(place, Verdict.OVERLOADED);
+                    waiter.refuse(place, refusal);
                 }
             }
         }
@@ -128,10 +146,10 @@ public final class ShardLog {
             flush();
         }
         if (staged.isEmpty()) {
-            timestamp = Math.max(timestamp, loop.wallMicros());
+            stamped = clock.now();
             owner.staged(this);
         }
-        Receipt receipt = producers.add(entry, next, timestamp);
+        Receipt receipt = producers.add(entry, next, stamped.shardMicros(), stamped.clusterMicros());
         unreleased.addLast(receipt);
         staged.add(entry);
         stagedBytes += entry.size();
@@ -145,11 +163,14 @@ public final class ShardLog {
             return;
         }
         byte[] checkpoint = Batch.NO_CHECKPOINT;
-        if (bytesUntilCheckpoint <= 0) {
-            checkpoint = checkpoint(released);
-            newestCheckpoint = flushed;
+        if (bytesUntilCheckpoint <= 0 && !needsNewSegment) {
+            needsNewSegment = producers.maxCheckpointBytes() > tuning.checkpointBlockBytes();
+            if (!needsNewSegment) {
+                checkpoint = checkpoint(released);
+                newestCheckpoint = flushed;
+            }
         }
-        byte[] array = Batch.encode(LogRecord.LATEST_RULES, timestamp, newestCheckpoint, checkpoint, staged);
+        byte[] array = Batch.encode(owner.rules(), stamped.shardMicros(), newestCheckpoint, checkpoint, staged);
         Batch batch = new Batch(flushed, current.append((int) (next - flushed), array));
         if (bridge != null) {
             bridge.next().carry(batch);
@@ -173,9 +194,17 @@ public final class ShardLog {
 
     /** Call now and then, so that the producer table stays within its limit. */
     public void tidy() {
-        if (producers.isCrowded()) {
-            producers.forget(released, loop.wallMicros());
-        }
+        producers.tidy(released, clock.now());
+    }
+
+    /** The last sequence of a producer that has a position; 0 if the shard remembers none. */
+    public long lastSequence(ProducerId producer) {
+        return producers.lastSequence(producer, clock.now());
+    }
+
+    /** How many entries with idempotency keys it remembers. */
+    public int keyCount() {
+        return producers.keyCount();
     }
 
     /** Whether {@link #cut} may be called. A link that may have been proposed has to be settled first. */
@@ -209,16 +238,23 @@ public final class ShardLog {
     private void bridgeTo(Destination to, @Nullable Segment last, long length, long bytes) {
         long start = last == null ? 0 : last.positionAfter(length);
         require(released <= start && start <= flushed, "no end falls below a released write");
-        Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start);
+        producers.sweep(released, clock.now());
+        byte[] checkpoint = checkpoint(start);
+        needsNewSegment = false;
+        int pieceBytes = Math.max(tuning.checkpointBlockBytes(), Math.ceilDiv(checkpoint.length, Segment.MAX_OPENING_BLOCKS));
+        Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start)
+                .openingWith(Math.ceilDiv(checkpoint.length, pieceBytes));
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
-        producers.forget(released, loop.wallMicros());
-        opened.append(1, Batch.encode(LogRecord.LATEST_RULES, timestamp, -1, checkpoint(start), List.of()));
+        for (int from = 0; from < checkpoint.length; from += pieceBytes) {
+            byte[] piece = Arrays.copyOfRange(checkpoint, from, Math.min(checkpoint.length, from + pieceBytes));
+            opened.append(1, Batch.encode(owner.rules(), stamped.shardMicros(), -1, piece, List.of()));
+        }
         for (Batch batch : pending) {
             if (batch.position() >= start) {
                 opened.carry(batch);
             }
         }
-        Segment.End end = new Segment.End(length, loop.wallMicros(), Math.max(0, bytes));
+        Segment.End end = new Segment.End(length, owner.nowMicros(), Math.max(0, bytes));
         bridge = new Bridge(new Link(last == null ? null : last.id(), end, segment), opened);
         owner.needsAttention(this);
     }
@@ -238,9 +274,16 @@ public final class ShardLog {
                 : null;
     }
 
-    /** The open segment, if its checkpoint is durable and the chain does not say so yet. */
+    /**
+     * The open segment, if its checkpoint is durable and the chain does not say so yet. A link that leaves the checkpoint
+     * out may still commit, and cleanup must then find the one before.
+     */
     public @Nullable SegmentId newCheckpoint() {
-        return current != null && current.durableLength() > 0 && !checkpointRecorded ? current.segment.id() : null;
+        if (current == null || checkpointRecorded || !current.hasDurableCheckpoint()) {
+            return null;
+        }
+        boolean isLeftOut = bridge != null && bridge.link().end().length() < current.segment.openingLength();
+        return isLeftOut ? null : current.segment.id();
     }
 
     /** Learns from a committed chain of this epoch. */
@@ -324,7 +367,7 @@ public final class ShardLog {
     /** How long the oldest batch that is not released has been with the backend. */
     public Duration lag() {
         return Duration.of(
-                pending.isEmpty() ? 0 : loop.wallMicros() - pending.getFirst().timestamp(), ChronoUnit.MICROS);
+                pending.isEmpty() ? 0 : clock.now().shardMicros() - pending.getFirst().timestamp(), ChronoUnit.MICROS);
     }
 
     /** The chain's open segment. */
@@ -337,7 +380,7 @@ public final class ShardLog {
     }
 
     public boolean isSegmentFull() {
-        return requireNonNull(current).isFull();
+        return needsNewSegment || requireNonNull(current).isFull();
     }
 
     public boolean isSegmentFailing() {

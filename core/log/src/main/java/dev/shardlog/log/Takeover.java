@@ -1,5 +1,10 @@
 package dev.shardlog.log;
 
+import java.util.concurrent.CompletionException;
+import java.util.Objects;
+import java.nio.ByteBuffer;
+import dev.shardlog.runtime.Failure;
+import static java.util.Objects.requireNonNullElse;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,21 +48,40 @@ public final class Takeover {
     private final Chain chain;
     private final ChainReader reader;
     private final LogTuning tuning;
+    private final long nowMicros;
 
-    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning) {
+    public Takeover(Loop loop, Chain chain, ChainReader reader, LogTuning tuning, long nowMicros) {
         this.loop = loop;
         this.chain = chain;
         this.reader = reader;
         this.tuning = tuning;
+        this.nowMicros = nowMicros;
     }
 
-    /** Every step can be repeated, so after any failure the caller may simply run it again. */
+    /**
+     * Every step can be repeated, so after any failure the caller may simply run it again. It fails only with a
+     * {@link Failure}, whatever the backends hold or answer. One that is not transient says that the shard is broken.
+     */
     public CompletableFuture<Inheritance> run() {
         Segment last = chain.open();
         if (last == null) {
             return completedFuture(new Inheritance(null, 0, new ProducerTable(tuning), 0));
         }
-        return findTail(reader.loglet(last)).thenCompose(length -> rebuild(last, length));
+        return completedFuture(last)
+                .thenCompose(open -> findTail(reader.loglet(open)))
+                .thenCompose(length -> rebuild(last, length))
+                .exceptionally(error -> {
+                    Throwable cause = error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
+                    throw switch (cause) {
+                        case Failure failure -> failure;
+                        case Error fatal -> throw fatal;
+                        default -> broken("a log that can be decoded: " + cause);
+                    };
+                });
+    }
+
+    private static Failure broken(String waitsFor) {
+        return new Failure(Failure.Kind.INTERNAL, waitsFor);
     }
 
     /** A seal that is slow looks like one that is lost. So it is sent again, and the earlier ones may still answer. */
@@ -75,26 +99,48 @@ public final class Takeover {
     }
 
     private CompletableFuture<Inheritance> rebuild(Segment last, long length) {
-        require(length > 0 || !last.checkpointed(), "a durable checkpoint is never lost");
+        boolean hasCheckpoint = length >= last.openingLength();
+        if (length < 0 || (last.checkpointed() && !hasCheckpoint)) {
+            throw broken("segment " + last.id() + ", which was durable, but backend '" + last.backend() + "' has "
+                    + length + " offsets of it");
+        }
         long end = last.positionAfter(length);
-        Optional<Segment> source = length > 0
+        Optional<Segment> source = hasCheckpoint
                 ? Optional.of(last)
                 : chain.segments().reversed().stream()
                         .filter(Segment::checkpointed)
                         .findFirst();
         if (source.isEmpty()) {
-            require(end == 0, "the newest checkpoint is never trimmed");
-            return completedFuture(new Inheritance(last, length, new ProducerTable(tuning), 0));
+            return completedFuture(end == 0 ? new Inheritance(last, length, new ProducerTable(tuning), 0) : withoutCheckpoint(last, length));
         }
-        return newestCheckpoint(source.get(), end).thenCompose(batch -> {
-            ProducerTable producers = ProducerTable.restore(tuning, batch.checkpoint());
-            Inheritance found = new Inheritance(last, length, producers, batch.timestamp());
-            return replay(found, source.get(), ProducerTable.asOf(batch.checkpoint()), end, FIRST_REPLAY_BYTES);
+        return newestCheckpoint(source.get(), end).thenCompose(pieces -> {
+            ByteBuffer checkpoint = Batch.checkpointIn(pieces);
+            long asOf = ProducerTable.asOf(checkpoint);
+            ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
+            Inheritance found = new Inheritance(last, length, producers, pieces.getFirst().timestamp());
+            return replay(found, source.get(), asOf, end, FIRST_REPLAY_BYTES);
         });
     }
 
+    /**
+     * Release 0.2.0 could clean up a shard's only checkpoint, though no write that a consumer needed. The shard goes on
+     * without it once its idempotency keys have expired, and refuses the producers that it may have known.
+     */
+    private Inheritance withoutCheckpoint(Segment last, long length) {
+        long endedMicros = chain.segments().stream()
+                .map(Segment::end)
+                .filter(Objects::nonNull)
+                .mapToLong(Segment.End::atMicros)
+                .max()
+                .orElse(0);
+        if (Math.abs(nowMicros - endedMicros) < KeyTable.KEPT_MICROS) {
+            throw broken("its idempotency keys to expire, since it has no checkpoint of its producers");
+        }
+        return new Inheritance(last, length, ProducerTable.forgetting(tuning, nowMicros), endedMicros);
+    }
+
     /** A batch that a cut carried over may point at, or hold, a checkpoint older than the segment's own first one. */
-    private CompletableFuture<Batch> newestCheckpoint(Segment segment, long end) {
+    private CompletableFuture<List<Batch>> newestCheckpoint(Segment segment, long end) {
         if (end == segment.start()) {
             return reader.opening(segment);
         }
@@ -105,7 +151,7 @@ public final class Takeover {
             return batchAt(segment, newest.newestCheckpoint(), end)
                     .thenCompose(holder -> ProducerTable.asOf(holder.checkpoint()) < segment.start()
                             ? reader.opening(segment)
-                            : completedFuture(holder));
+                            : completedFuture(List.of(holder)));
         });
     }
 
@@ -123,7 +169,7 @@ public final class Takeover {
             for (Batch batch : batches) {
                 long position = batch.position();
                 for (Entry entry : batch.entries()) {
-                    found.producers.add(entry, position, batch.timestamp()).released();
+                    found.producers.add(entry, position, batch.timestamp(), nowMicros).released();
                     position += entry.count();
                 }
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());

@@ -1,5 +1,8 @@
 package dev.shardlog.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Block;
@@ -21,10 +24,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ProducerTableTest {
-    private static final LogTuning TUNING = new LogTuning(8, Duration.ofHours(1), 1024);
+    private static final LogTuning TUNING = new LogTuning(8, Duration.ofHours(1), 640, 4, 1024, 1024);
     private static final ProducerId PRODUCER = new ProducerId(100, 1);
 
-    private final ProducerTable table = new ProducerTable(TUNING);
+    private static final ProducerTable.Match FRESH = new ProducerTable.Fresh();
+    private static final ProducerTable.Match EXPIRED = new ProducerTable.Refused(Verdict.EXPIRED);
+    private static final long DAY = TimeUnit.DAYS.toMicros(1);
+
+    private ProducerTable table = new ProducerTable(TUNING);
+    private long nowMicros = 1000;
+    private long next;
 
     private static Entry entry(ProducerId producer, long sequence, int window) {
         Entry entry = Entry.of(0, List.of(Write.delete("p", "id-" + sequence)));
@@ -32,8 +41,42 @@ class ProducerTableTest {
         return entry;
     }
 
+    private Receipt add(Entry entry, long position, long timestamp) {
+        return table.add(entry, position, timestamp, nowMicros);
+    }
+
+    private ProducerTable.Match match(ProducerTable in, Entry entry) {
+        return in.match(entry, () -> new Now(nowMicros, nowMicros));
+    }
+
+    private void sweep(long released, long atMicros) {
+        nowMicros = atMicros;
+        table.sweep(released, new Now(atMicros, atMicros));
+    }
+
+    /** Offers an entry now, as a shard would, and releases it if it is new. */
+    private ProducerTable.Match offer(Entry entry) {
+        ProducerTable.Match match = match(table, entry);
+        if (match instanceof ProducerTable.Fresh) {
+            add(entry, next++, nowMicros).released();
+            table.tidy(next, new Now(nowMicros, nowMicros));
+        }
+        return match;
+    }
+
+    /** Short-lived producers, each issued a little after the last. */
+    private void churn(int producers, int entries) {
+        for (int made = 0; made < producers; made++) {
+            ProducerId producer = new ProducerId(nowMicros, made);
+            nowMicros += 1000 + made % 97;
+            for (int sequence = 1; sequence <= entries; sequence++) {
+                assertThat(offer(entry(producer, sequence, sequence))).isEqualTo(FRESH);
+            }
+        }
+    }
+
     private ProducerTable restored(long asOf) {
-        return ProducerTable.restore(TUNING, ByteBuffer.wrap(table.checkpoint(asOf)));
+        return ProducerTable.restore(TUNING, ByteBuffer.wrap(table.checkpoint(asOf)), nowMicros);
     }
 
     @Test
@@ -41,11 +84,11 @@ class ProducerTableTest {
     @Tag("trap-38")
     void aCheckpointLeavesOutWhatIsPendingAndKeepsWhatCameBefore() {
         long position = 1L << 32;
-        table.add(entry(PRODUCER, 1, 0), position - 1, 10).released();
-        table.add(entry(PRODUCER, 2, 0), position, 11);
+        add(entry(PRODUCER, 1, 0), position - 1, 10).released();
+        add(entry(PRODUCER, 2, 0), position, 11);
         ProducerTable after = restored(position);
-        assertThat(after.match(entry(PRODUCER, 2, 0))).isInstanceOf(ProducerTable.Fresh.class);
-        assertThat(after.match(entry(PRODUCER, 1, 0)))
+        assertThat(match(after, entry(PRODUCER, 2, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(match(after, entry(PRODUCER, 1, 0)))
                 .isInstanceOfSatisfying(
                         ProducerTable.Resend.class,
                         resend -> assertThat(resend.original().position).isEqualTo(position - 1));
@@ -54,73 +97,189 @@ class ProducerTableTest {
     @Test
     void aPipelineKeepsItsWindowAndShowsItsGaps() {
         for (int sequence = 1; sequence <= 5; sequence++) {
-            table.add(entry(PRODUCER, sequence, Math.min(sequence, 3)), sequence, 0)
+            add(entry(PRODUCER, sequence, Math.min(sequence, 3)), sequence, 0)
                     .released();
         }
-        assertThat(table.match(entry(PRODUCER, 2, 1))).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT));
-        assertThat(table.match(entry(PRODUCER, 3, 1))).isInstanceOf(ProducerTable.Resend.class);
-        assertThat(table.match(entry(PRODUCER, 7, 1))).isEqualTo(new ProducerTable.Refused(Verdict.OUT_OF_ORDER));
+        assertThat(match(table, entry(PRODUCER, 2, 1))).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT));
+        assertThat(match(table, entry(PRODUCER, 3, 1))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(match(table, entry(PRODUCER, 7, 1))).isEqualTo(new ProducerTable.Refused(Verdict.OUT_OF_ORDER));
     }
 
     @Test
     @Tag("trap-45")
     void anIdleProducerExpiresForGoodButOneFromAFastClockLocksNobodyOut() {
         long later = TimeUnit.HOURS.toMicros(2);
-        table.add(entry(PRODUCER, 1, 0), 0, 200).released();
-        table.add(entry(new ProducerId(10 * later, 2), 1, 0), 1, 200).released();
-        table.forget(2, later);
+        add(entry(PRODUCER, 1, 0), 0, 200).released();
+        add(entry(new ProducerId(10 * later, 2), 1, 0), 1, 200).released();
+        sweep(2, later);
         ProducerTable after = restored(2);
-        assertThat(after.match(entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
-        assertThat(after.match(entry(new ProducerId(later, 3), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(match(after, entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
+        assertThat(match(after, entry(new ProducerId(later, 3), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
     }
 
     @Test
     void keysFillATableOfTheirOwnAndExpireNoProducer() {
         long later = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         for (int key = 0; key < 2; key++) {
-            table.add(entry(ProducerId.claiming(key), 1, 0), 2L * key, 500).released();
-            table.add(entry(ProducerId.claimed(key, 500), 1, 0), 2L * key + 1, 500)
+            add(entry(ProducerId.claiming(key), 1, 0), 2L * key, 500).released();
+            add(entry(ProducerId.claimed(key, 500), 1, 0), 2L * key + 1, 500)
                     .released();
         }
-        table.forget(4, 600);
+        sweep(4, 600);
         ProducerTable full = restored(4);
-        assertThat(full.match(entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
-        assertThat(full.match(entry(ProducerId.claiming(2), 1, 0)))
-                .isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
-        assertThat(full.match(entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(match(full, entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(match(full, entry(ProducerId.claiming(2), 1, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.TOO_MANY_KEYS));
+        assertThat(match(full, entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
 
-        table.forget(4, later);
+        sweep(4, later);
         ProducerTable after = restored(4);
-        assertThat(after.match(entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
-        assertThat(after.match(entry(ProducerId.claimed(1, 500), 1, 0)))
+        assertThat(match(after, entry(ProducerId.claiming(1), 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(match(after, entry(ProducerId.claimed(1, 500), 1, 0)))
                 .isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
-        assertThat(after.match(entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
+        assertThat(match(after, entry(PRODUCER, 1, 0))).isInstanceOf(ProducerTable.Fresh.class);
     }
 
     @Test
     void theLatestProducersUpToTheLimitAreAlwaysRemembered() {
         for (int made = 0; made < 30; made++) {
-            table.add(entry(new ProducerId(made, made), 1, 0), made, 200).released();
-            table.forget(made + 1, 300);
+            add(entry(new ProducerId(made, made), 1, 0), made, 200).released();
+            sweep(made + 1, 300);
             for (int latest = Math.max(0, made + 1 - TUNING.producers()); latest <= made; latest++) {
-                assertThat(table.match(entry(new ProducerId(latest, latest), 1, 0)))
+                assertThat(match(table, entry(new ProducerId(latest, latest), 1, 0)))
                         .isInstanceOf(ProducerTable.Resend.class);
             }
         }
-        assertThat(table.match(entry(new ProducerId(19, 19), 1, 0)))
+        assertThat(match(table, entry(new ProducerId(19, 19), 1, 0)))
                 .isEqualTo(new ProducerTable.Refused(Verdict.EXPIRED));
     }
 
     @Test
     void aTableFullOfPendingProducersRefusesNewOnes() {
-        IntStream.range(0, 10).forEach(n -> table.add(entry(new ProducerId(n, n), 1, 0), n, 200));
-        table.forget(0, 300);
-        assertThat(table.match(entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
+        IntStream.range(0, 10).forEach(n -> add(entry(new ProducerId(n, n), 1, 0), n, 200));
+        sweep(0, 300);
+        assertThat(match(table, entry(PRODUCER, 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.OVERLOADED));
+    }
+
+    @Test
+    void churnExpiresNoProducerThatItCanBeToldFrom() {
+        ProducerId silentSoFar = new ProducerId(1, 1);
+        ProducerId pipeline = new ProducerId(2, 2);
+        offer(entry(pipeline, 1, 1));
+        nowMicros += DAY / 100;
+        churn(1000, 3);
+        ProducerId busy = new ProducerId(nowMicros++, -1);
+        IntStream.rangeClosed(1, 50).forEach(sequence -> offer(entry(busy, sequence, 0)));
+        churn(5000, 3);
+        table = restored(next);
+
+        assertThat(table.checkpoint(next).length).isLessThan(4000);
+        assertThat(offer(entry(pipeline, 1, 1))).isEqualTo(EXPIRED);
+        assertThat(offer(entry(pipeline, 3, 2))).isEqualTo(new ProducerTable.Refused(Verdict.OUT_OF_ORDER));
+        assertThat(offer(entry(pipeline, 2, 1))).isEqualTo(FRESH);
+        assertThat(offer(entry(silentSoFar, 1, 0))).isEqualTo(FRESH);
+        assertThat(offer(entry(busy, 50, 0))).isEqualTo(EXPIRED);
+        assertThat(offer(entry(busy, 51, 0))).isEqualTo(FRESH);
+    }
+
+    @Test
+    void noResendIsEverTakenForNew() {
+        Random random = new Random(1);
+        List<Entry> logged = new ArrayList<>();
+        for (int step = 0; step < 20_000; step++) {
+            nowMicros += random.nextInt(1_000_000);
+            Entry earlier = logged.isEmpty() ? null : logged.get(random.nextInt(logged.size()));
+            Entry entry = earlier == null || random.nextBoolean()
+                    ? entry(new ProducerId(random.nextLong(nowMicros + 6_000_000), step), 1 + random.nextInt(300), 0)
+                    : entry(earlier.producer(), earlier.sequence() + 1 + random.nextInt(3), 0);
+            if (offer(entry).equals(FRESH)) {
+                logged.add(entry);
+            }
+            if (step % 1000 == 0) {
+                table = restored(next);
+                sweep(next, nowMicros);
+            }
+        }
+        assertThat(logged).hasSizeGreaterThan(1000).allSatisfy(entry -> assertThat(match(table, entry)).isNotEqualTo(FRESH));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 300, 1_000_000})
+    void idsDatedAheadCloseTheShardToNobodyElse(long days) {
+        for (int made = 0; made < 100; made++) {
+            assertThat(offer(entry(new ProducerId(days * DAY + made, made), 1, 0)))
+                    .isIn(FRESH, new ProducerTable.Refused(Verdict.DATED_AHEAD));
+        }
+        churn(100, 1);
+    }
+
+    @Test
+    void aTableThatAnEarlierReleaseFilledWithIdsDatedAheadOpensAgain() {
+        for (int made = 0; made < 20; made++) {
+            add(entry(new ProducerId(made < 10 ? DAY + made : Long.MAX_VALUE - made, made), 1, 0), next++, 0).released();
+        }
+        table = restored(next);
+        sweep(next, nowMicros);
+        churn(100, 1);
+        assertThat(offer(entry(new ProducerId(DAY, 0), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
+        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
+    }
+
+    @Test
+    void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
+        ByteBuffer old = ByteBuffer.allocate(28).putLong(5).putLong(2 * DAY).putInt(0).putLong(2 * DAY);
+        table = ProducerTable.restore(TUNING, old.flip(), nowMicros);
+        table = restored(5);
+        assertThat(offer(entry(PRODUCER, 9, 0))).isEqualTo(EXPIRED);
+        assertThat(offer(entry(new ProducerId(++nowMicros, 1), 1, 0))).isEqualTo(FRESH);
+        assertThat(offer(entry(ProducerId.claimed(1, nowMicros), 1, 0))).isEqualTo(FRESH);
+    }
+
+    @Test
+    void theWindowsThatShortJobsLeaveBehindAreBounded() {
+        churn(8, 600);
+        assertThat(table.checkpoint(next).length).isLessThan(28 * 640 * 3 / 2);
+        ProducerId last = new ProducerId(nowMicros++, 0);
+        IntStream.rangeClosed(1, 600).forEach(sequence -> offer(entry(last, sequence, sequence)));
+        sweep(next, nowMicros + 1);
+        assertThat(offer(entry(last, 1, 1))).isInstanceOf(ProducerTable.Resend.class);
+        sweep(next, nowMicros + TimeUnit.MINUTES.toMicros(6));
+        assertThat(table.checkpoint(next).length).isLessThan(1000);
+        assertThat(offer(entry(last, 1, 1))).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT));
+    }
+
+    @Test
+    void aKeyThatIsUsedAgainIsTheSameToTheOwnerThatReplaysIt() {
+        Entry again = Entry.of(0, List.of(Write.delete("p", "other")));
+        again.number(ProducerId.claiming(7), 1, 0);
+        offer(entry(ProducerId.claiming(7), 1, 0));
+        ProducerTable heir = restored(next);
+        nowMicros += KeyTable.KEPT_MICROS;
+        assertThat(List.of(table, heir)).allSatisfy(owner -> assertThat(match(owner, again)).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT)));
+        nowMicros++;
+        assertThat(match(heir, again)).isEqualTo(FRESH);
+        assertThat(offer(again)).isEqualTo(FRESH);
+        heir.add(again, 1, nowMicros, nowMicros).released();
+        assertThat(match(heir, again)).isInstanceOfSatisfying(ProducerTable.Resend.class, resend -> assertThat(resend.original().position).isEqualTo(1));
+    }
+
+    @Test
+    void aShardTakesEightHundredKeysASecondForEverAndKnowsEachForFiveMinutes() {
+        table = new ProducerTable(LogTuning.DEFAULT);
+        int keys = 800 * 700;
+        for (int key = 0; key < keys; key++) {
+            assertThat(offer(entry(ProducerId.claiming(key), 1, 0))).isEqualTo(FRESH);
+            nowMicros += 1_000_000 / 800;
+        }
+        table = ProducerTable.restore(LogTuning.DEFAULT, ByteBuffer.wrap(table.checkpoint(next)), nowMicros);
+        for (int key = keys - 800 * 300; key < keys; key++) {
+            assertThat(((ProducerTable.Resend) offer(entry(ProducerId.claiming(key), 1, 0))).original().position).isEqualTo(key);
+        }
     }
 
     @Test
     void aBatchShowsTheRulesThatItWasLoggedUnder() {
-        table.add(entry(PRODUCER, 1, 0), 4, 10).released();
+        add(entry(PRODUCER, 1, 0), 4, 10).released();
         byte[] array = Batch.encode(200, 11, 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
         Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
         List<LogRecord> records = new ArrayList<>();
@@ -146,7 +305,7 @@ class ProducerTableTest {
             assertThat(record.rules()).isEqualTo(LogRecord.FIRST_RULES);
             assertThat(record.write().id()).isEqualTo("id-2");
         });
-        assertThat(ProducerTable.restore(TUNING, batch.checkpoint()).match(entry(PRODUCER, 1, 0)))
+        assertThat(match(ProducerTable.restore(TUNING, batch.checkpoint(), nowMicros), entry(PRODUCER, 1, 0)))
                 .isInstanceOf(ProducerTable.Resend.class);
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.log.ShardLog;
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
@@ -22,6 +24,7 @@ final class Intake {
     private final Metadata metadata;
     private final OwnedShards shards;
     private final long limitBytes;
+    private final long keyLimit;
     private final Trigger send;
     private final ArrayDeque<Reply> inFlight = new ArrayDeque<>();
     private final ArrayDeque<Reply> withNews = new ArrayDeque<>();
@@ -30,12 +33,14 @@ final class Intake {
     private long heldBytesAtMost;
 
     private long refusals;
+    private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, long limitBytes) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
-        this.limitBytes = limitBytes;
+        this.limitBytes = tuning.unreleasedBytes();
+        this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
     }
 
@@ -64,10 +69,19 @@ final class Intake {
                 heldBytesAtMost += hasRoom ? entry.size() : 0;
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, reply, place, hasRoom);
+                shard.offer(entry, reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
             }
         }
         return reply.last();
+    }
+
+    private @Nullable Verdict refusalOfKey(Entry entry) {
+        return keys >= keyLimit && entry.producer().isKey() ? Verdict.TOO_MANY_KEYS : null;
+    }
+
+    /** How many entries with idempotency keys the shards remembered at the last tick. */
+    long keys() {
+        return keys;
     }
 
     /** Half of the memory goes to whoever asks first. The rest is shared evenly, so stuck shards starve no others. */
@@ -95,7 +109,12 @@ final class Intake {
                 && (inFlight.getFirst().isFinished() || loop.hasElapsed(inFlight.getFirst().arrivedNs, LONGEST_WAIT))) {
             inFlight.removeFirst().expire();
         }
-        shards.all().forEach(OwnedShard::dropExpired);
+        keys = 0;
+        for (OwnedShard shard : shards.all()) {
+            shard.dropExpired();
+            ShardLog log = shard.log();
+            keys += log == null ? 0 : log.keyCount();
+        }
     }
 
     private void hasNews(Reply reply) {

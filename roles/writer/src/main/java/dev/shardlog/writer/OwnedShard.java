@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard in one epoch that this run of the writer holds: first being taken over, then with a log that takes entries. */
 final class OwnedShard {
-    private record Parked(Entry entry, Reply reply, int place) {}
+    private record Parked(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {}
 
     final int number;
     final int epoch;
@@ -33,6 +33,8 @@ final class OwnedShard {
     private long watchedTail;
     private long progressNs = Long.MIN_VALUE;
     private int stalledTicks;
+    private long acknowledgedTail;
+    private int silentTicks;
 
     OwnedShard(int number, int epoch, Meter meter) {
         this.meter = meter;
@@ -71,12 +73,12 @@ final class OwnedShard {
     }
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
-    void offer(Entry entry, Reply reply, int place, boolean hasRoom) {
+    void offer(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {
         if (log != null && log.isWritable()) {
-            log.offer(entry, reply, place, hasRoom);
-        } else if (hasRoom) {
+            log.offer(entry, reply, place, refusal);
+        } else if (refusal != Verdict.OVERLOADED) {
             // A copy, so that the bytes counted are all that stays reachable.
-            parked.addLast(new Parked(entry.copy(), reply, place));
+            parked.addLast(new Parked(entry.copy(), reply, place, refusal));
             parkedBytes += entry.size();
         } else {
             reply.refuse(place, Verdict.OVERLOADED);
@@ -88,7 +90,7 @@ final class OwnedShard {
             log.observe(chain);
             while (log.isWritable() && !parked.isEmpty()) {
                 Parked first = unpark();
-                log.offer(first.entry(), first.reply(), first.place(), true);
+                log.offer(first.entry(), first.reply(), first.place(), first.refusal());
             }
         }
     }
@@ -127,6 +129,15 @@ final class OwnedShard {
     /** What {@link #watch} last returned. */
     int stalledTicks() {
         return stalledTicks;
+    }
+
+    /** Call once a tick. Returns for how many the log has waited and released nothing, on whichever backends. */
+    int countSilence() {
+        ShardLog open = writableLog();
+        boolean waits = open != null && open.tail() == acknowledgedTail && (open.awaitsBackend() || open.unreleasedBytes() > 0);
+        acknowledgedTail = open == null ? 0 : open.tail();
+        silentTicks = waits ? silentTicks + 1 : 0;
+        return silentTicks;
     }
 
     void close() {

@@ -1,5 +1,9 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.protocol.LogRecord;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -47,6 +51,11 @@ public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
     private static final Duration TICK = Duration.ofMillis(50);
 
+    /** Between takeovers of a shard whose stored state is broken. */
+    private static final Duration BROKEN_PAUSE = Duration.ofSeconds(1);
+
+    private static final int NAMED_CAUSES = 8;
+
     /** A block costs about as much as a write. So when this many shards flush together, the next round gathers longer. */
     private static final int BUSY_SHARDS = 16;
 
@@ -90,7 +99,7 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.intake = new Intake(loop, metadata, shards, tuning.unreleasedBytes());
+        this.intake = new Intake(loop, metadata, shards, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
@@ -153,10 +162,10 @@ public final class Writer {
             return;
         }
         Chain chain = metadata.state().shard(owned.number).chain();
-        loop.when(new Takeover(loop, chain, chains, tuning.log()).run(), found -> resume(owned, found), failure -> {
+        loop.when(new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros()).run(), found -> resume(owned, found), failure -> {
             LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
             owned.waitFor(failure.getMessage());
-            loop.schedule(TICK, () -> takeOver(owned));
+            loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : TICK, () -> takeOver(owned));
         });
     }
 
@@ -242,9 +251,7 @@ public final class Writer {
         if (!hasJoined(metadata.state())) {
             waitingFor = "the metadata store";
         } else if (!stuck.isEmpty()) {
-            OwnedShard first = stuck.getFirst();
-            waitingFor =
-                    stuck.size() + " unwritable shards; shard " + first.number + " waits for " + first.waitingFor();
+            waitingFor = stuck.size() + " unwritable shards; " + causes(stuck);
         } else if (!fallback.suspects().isEmpty()) {
             waitingFor = "backend " + String.join(" and ", fallback.suspects())
                     + " to answer for a while; shards fall back meanwhile";
@@ -254,8 +261,19 @@ public final class Writer {
         figures.put("released_writes", releasedWrites);
         figures.put("unreleased_bytes", intake.heldBytes());
         figures.put("overloaded_entries", intake.refusals());
+        figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
         presence.report(new Condition(waitingFor, figures));
+    }
+
+    /** Names the first shard that waits for each thing. */
+    private static String causes(List<OwnedShard> stuck) {
+        Set<String> named = new HashSet<>();
+        return stuck.stream()
+                .filter(shard -> named.add(shard.waitingFor()))
+                .limit(NAMED_CAUSES)
+                .map(shard -> "shard " + shard.number + " waits for " + shard.waitingFor())
+                .collect(Collectors.joining("; "));
     }
 
     private final class Events implements ShardLog.Owner {
@@ -275,6 +293,16 @@ public final class Writer {
                 leadIn.copy(batch.block());
             }
             tails.mayHaveNews();
+        }
+
+        @Override
+        public long nowMicros() {
+            return metadata.nowMicros();
+        }
+
+        @Override
+        public int rules() {
+            return LogRecord.LATEST_RULES;
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param flushGap the least time between two rounds of batches
  * @param unreleasedBytes the most that may be waiting to become durable
  * @param cacheBytes how much of what was released is kept for readers
+ * @param keys how many entries with idempotency keys all its shards together remember at most
  * @param segmentBytes the size at which a segment rolls
  * @param minSegmentAge segments also roll at half the retention, so that cleanup can follow, but no sooner than this,
  *     or half of it if they are large
@@ -18,12 +19,16 @@ public record WriterTuning(
         Duration flushGap,
         long unreleasedBytes,
         long cacheBytes,
+        long keys,
         long segmentBytes,
         Duration minSegmentAge) {
     private static final long LARGE_SEGMENT_BYTES = 4 << 20;
 
+    /** With the room that a table leaves to grow. */
+    private static final long KEY_HEAP_BYTES = 72;
+
     public static final WriterTuning DEFAULT = new WriterTuning(
-            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, 512 << 20, Duration.ofSeconds(4));
+            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES, 512 << 20, Duration.ofSeconds(4));
 
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
     Duration minSegmentAge(long bytes) {

@@ -1,0 +1,249 @@
+package dev.shardlog.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** One shard's owners in turn, on a backend in memory that a test can tamper with. */
+class ShardLogTest implements ShardLog.Owner, Backend {
+    private record Answer(Verdict verdict, long position, long timestamp) {}
+
+    private static final LogTuning TUNING = new LogTuning(1000, Duration.ofDays(1), 1000, 10, 1024, 256);
+    private static final Destination HERE = new Destination("memory", new Placement(List.of()));
+
+    private final World world = new World(1);
+    private final SimNode node = world.start("writer");
+    private final ChainReader reader = new ChainReader(name -> this);
+    private final Map<SegmentId, Memory> segments = new HashMap<>();
+    private Chain chain = Chain.EMPTY;
+    private long aheadMicros;
+    private ShardLog log = takeOver();
+
+    private ShardLog takeOver() {
+        chain = chain.nextEpoch();
+        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, TUNING, nowMicros()).run());
+        log = new ShardLog(node, reader, TUNING, this, 0, chain.epoch(), found, HERE);
+        link();
+        return log;
+    }
+
+    private void link() {
+        chain = chain.link(requireNonNull(log.proposal())).pack().unpack();
+        log.observe(chain);
+    }
+
+    private Memory open() {
+        return segments.get(log.segment().id());
+    }
+
+    private Answer append(ProducerId producer) {
+        Entry entry = Entry.of(0, List.of(Write.delete("p", "a")));
+        entry.number(producer, 1, 0);
+        List<Answer> answers = new ArrayList<>();
+        log.offer(entry, (place, verdict, position, at) -> answers.add(new Answer(verdict, position, at)), 0, null);
+        log.flush();
+        open().confirm();
+        log.tidy();
+        return answers.getFirst();
+    }
+
+    private List<ProducerId> appendFromMany() {
+        List<ProducerId> producers = new ArrayList<>();
+        for (int made = 0; made < 900; made++) {
+            producers.add(ProducerId.issue(node));
+            append(producers.getLast());
+        }
+        return producers;
+    }
+
+    private void assertRemembers(List<ProducerId> producers) {
+        for (int position = 0; position < producers.size(); position++) {
+            assertThat(append(producers.get(position)).position()).isEqualTo(position);
+        }
+        assertThat(log.tail()).isEqualTo(producers.size());
+    }
+
+    private void assertBroken(String cause) {
+        assertThatThrownBy(this::takeOver).isInstanceOf(Failure.class).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aLargeCheckpointAsksForANewSegmentAndSpansItsFirstBlocks() {
+        List<ProducerId> producers = appendFromMany();
+        assertThat(log.isSegmentFull()).isTrue();
+        log.roll();
+        link();
+        assertThat(log.segment().openingLength()).isEqualTo(Segment.MAX_OPENING_BLOCKS);
+        producers.add(ProducerId.issue(node));
+        append(producers.getLast());
+        assertThat(open().blocks).allMatch(block -> block.size() < 512);
+        takeOver();
+        assertRemembers(producers);
+    }
+
+    @Test
+    void partOfACheckpointCountsAsNone() {
+        List<ProducerId> producers = appendFromMany();
+        log.roll();
+        link();
+        open().blocks.subList(5, open().blocks.size()).clear();
+        SegmentId partial = log.segment().id();
+        takeOver();
+        assertThat(requireNonNull(chain.find(partial)).checkpointed()).isFalse();
+        assertRemembers(producers);
+    }
+
+    @Test
+    void aSegmentThatComesBackEmptyStopsOnlyItsShardUntilItReturns() {
+        ProducerId producer = ProducerId.issue(node);
+        append(producer);
+        chain = chain.checkpointed(requireNonNull(log.newCheckpoint()));
+        List<Block> kept = List.copyOf(open().blocks);
+        open().blocks.clear();
+        assertBroken("backend 'memory' has 0 offsets of it");
+        open().blocks.addAll(kept);
+        takeOver();
+        assertRemembers(List.of(producer));
+    }
+
+    @Test
+    void nonsenseFromABackendFailsTheTakeover() {
+        append(ProducerId.issue(node));
+        Block sound = open().blocks.getLast();
+        open().blocks.set(1, Block.of(sound.segment(), 1, 1, new byte[] {9, 9}));
+        assertBroken("a log that can be decoded");
+        open().blocks.set(1, sound.movedTo(new SegmentId(5, 5, 5), 1));
+        assertBroken("answered a read of segment");
+    }
+
+    @Test
+    void aTailThatWasNeverAppendedBreaksTheSegmentAndReleasesNothing() {
+        open().listener.durable(99);
+        assertThat(log.isBroken()).isTrue();
+        assertThat(log.tail()).isZero();
+    }
+
+    @Test
+    void aShardWhoseOnlyCheckpointWasCleanedUpGoesOnOnceItsKeysHaveExpired() {
+        ProducerId producer = ProducerId.issue(node);
+        append(producer);
+        for (int emptied = 0; emptied < 2; emptied++) {
+            takeOver();
+            open().blocks.clear();
+        }
+        chain = new Chain(chain.epoch(), 0, chain.segments().subList(1, 3));
+        assertBroken("no checkpoint");
+        world.runFor(Duration.ofMinutes(6));
+        takeOver();
+        world.runFor(Duration.ofMillis(1));
+        assertThat(append(producer).verdict()).isEqualTo(Verdict.EXPIRED);
+        assertThat(append(ProducerId.issue(node)).position()).isEqualTo(1);
+    }
+
+    @Test
+    void aShardThatWasDatedAheadStillAgesItsKeysAndCatchesUp() {
+        aheadMicros = TimeUnit.DAYS.toMicros(1);
+        long last = append(ProducerId.claiming(-1)).timestamp();
+        aheadMicros = 0;
+        takeOver();
+        for (int key = 0; key < 3 * TUNING.keys(); key++) {
+            Answer answer = append(ProducerId.claiming(key));
+            assertThat(answer.verdict()).isEqualTo(Verdict.LOGGED);
+            assertThat(answer.timestamp()).isGreaterThanOrEqualTo(last);
+            last = answer.timestamp();
+            world.runFor(Duration.ofMinutes(5));
+            assertThat(append(ProducerId.claiming(key))).isEqualTo(answer);
+        }
+        world.runFor(Duration.ofDays(2));
+        assertThat(append(ProducerId.issue(node)).timestamp()).isEqualTo(node.wallMicros());
+    }
+
+    @Override
+    public long nowMicros() {
+        return node.wallMicros() + aheadMicros;
+    }
+
+    @Override
+    public int rules() {
+        return LogRecord.LATEST_RULES;
+    }
+
+    @Override
+    public void staged(ShardLog from) {}
+
+    @Override
+    public void released(ShardLog from, Batch batch) {}
+
+    @Override
+    public void needsAttention(ShardLog from) {}
+
+    @Override
+    public Optional<Placement> place(int shard) {
+        return Optional.of(HERE.placement());
+    }
+
+    @Override
+    public Loglet loglet(SegmentId id, Placement placement) {
+        return segments.computeIfAbsent(id, unseen -> new Memory());
+    }
+
+    private static final class Memory implements Loglet, Loglet.Appender {
+        final List<Block> blocks = new ArrayList<>();
+        Listener listener;
+
+        void confirm() {
+            listener.durable(blocks.getLast().nextOffset());
+        }
+
+        @Override
+        public Appender open(Listener hearer) {
+            listener = hearer;
+            return this;
+        }
+
+        @Override
+        public void append(Block block) {
+            blocks.add(block);
+        }
+
+        @Override
+        public void close() {}
+
+        @Override
+        public CompletableFuture<Long> findTail() {
+            return completedFuture(blocks.isEmpty() ? 0 : blocks.getLast().nextOffset());
+        }
+
+        @Override
+        public CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes) {
+            return completedFuture(blocks.stream()
+                    .filter(block -> block.nextOffset() > offset && block.offset() < limit)
+                    .limit(maxBytes)
+                    .toList());
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.log.Segment;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.Wires;
+import org.junit.jupiter.api.Test;
+
+/** A shard keeps what a takeover needs, and its writer says when it takes no writes. */
+class BrokenShardTest {
+    @Test
+    void aCheckpointThatALinkInFlightLeavesOutDoesNotLetCleanupTakeTheOneBefore() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.allowCleanup();
+        Scene.Call call = scene.call(0);
+        call.await();
+        String writer = scene.owner(0);
+        Segment first = scene.open(0);
+
+        // The shard moves to a store that is slow to confirm the new segment's checkpoint.
+        SimBucket.Rule slow = scene.cluster.bucket().hold(put -> put.verb() == SimBucket.Verb.PUT);
+        scene.order(OBJECTS);
+        scene.until("it has moved", () -> scene.open(0).backend().equals(OBJECTS));
+        Segment second = scene.open(0);
+
+        // It falls back, and ends that segment at length 0. The link is late, and the brokers hear nothing.
+        Wires.Rule link = scene.holdLinksOf(writer);
+        Wires.Rule unheard = scene.world.wires().drop(scene.between(writer, "broker", false));
+        scene.until("it has cut", () -> link.hits() > 0);
+
+        // The checkpoint is confirmed after all.
+        slow.lift();
+        scene.runMillis(10_000);
+        assertThat(scene.shard(0).chain().find(first.id())).isNotNull();
+        scene.cluster.node(writer).kill();
+        link.lift();
+        scene.until("the link has landed", () -> !scene.open(0).id().equals(second.id()));
+        unheard.stopMatching();
+
+        scene.awaitTakeover(0, writer);
+        scene.cluster.reboot(writer);
+        assertThat(call.await().position()).isZero();
+        assertThat(scene.verify()).isEqualTo(1);
+    }
+}
