@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
 import java.util.concurrent.CompletionException;
@@ -8,9 +10,15 @@ import java.util.concurrent.CompletionException;
 final class Refusal extends RuntimeException {
     private final int status;
     private final String code;
+    private final transient Map<String, String> headers;
 
     Refusal(int status, String code, String message) {
+        this(status, code, message, Map.of());
+    }
+
+    Refusal(int status, String code, String message, Map<String, String> headers) {
         super(message, null, false, false);
+        this.headers = headers;
         this.status = status;
         this.code = code;
     }
@@ -34,6 +42,9 @@ final class Refusal extends RuntimeException {
     }
 
     Reply reply() {
-        return Xml.reply(status, "Error", xml -> xml.text("Code", code).text("Message", getMessage()));
+        Reply reply = Xml.reply(status, "Error", xml -> xml.text("Code", code).text("Message", getMessage()));
+        Map<String, String> all = new HashMap<>(reply.headers());
+        all.putAll(headers);
+        return new Reply(status, all, reply.body());
     }
 }

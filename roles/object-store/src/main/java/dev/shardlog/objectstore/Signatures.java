@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.bucket.BucketConfig;
@@ -29,12 +30,20 @@ final class Signatures {
             + "(?<region>[^/]+)/s3/aws4_request, ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=[0-9a-f]{64}");
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter HTTP_DATE =
+            DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US).withZone(ZoneOffset.UTC);
     private static final Duration MAX_SKEW = Duration.ofMinutes(15);
 
     private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
     private final AwsCredentialsIdentity identity;
+    private final Clock clock;
 
     Signatures(BucketConfig.Keys keys) {
+        this(keys, Clock.systemUTC());
+    }
+
+    Signatures(BucketConfig.Keys keys, Clock clock) {
+        this.clock = clock;
         identity = AwsCredentialsIdentity.create(keys.accessKey(), keys.secretKey());
     }
 
@@ -91,11 +100,14 @@ final class Signatures {
         return authorization.replace(" ", "").getBytes(UTF_8);
     }
 
-    private static Instant signingTime(HttpHeaders headers) {
+    private Instant signingTime(HttpHeaders headers) {
         try {
             Instant signedAt = TIME.parse(headers.get("x-amz-date", ""), Instant::from);
-            if (Duration.between(signedAt, Instant.now()).abs().compareTo(MAX_SKEW) > 0) {
-                throw new Refusal(403, "RequestTimeTooSkewed", "the request's time is over 15 minutes off");
+            Instant now = clock.instant();
+            if (Duration.between(signedAt, now).abs().compareTo(MAX_SKEW) > 0) {
+                // S3's clients sign by the Date of this refusal from then on, so neither side's clock has to be right.
+                throw new Refusal(403, "RequestTimeTooSkewed", "the request's time is over 15 minutes off",
+                        Map.of("Date", HTTP_DATE.format(now)));
             }
             return signedAt;
         } catch (DateTimeParseException malformed) {

@@ -197,12 +197,14 @@ public final class Writer {
             return completedFuture(Duration.ZERO);
         }
         SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();
-        // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend.
+        // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend. The next try
+        // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
+        long startNs = loop.nowNs();
         return Probe.run(loop, backends.apply(backend), spare, limit)
                 .exceptionallyCompose(
                         failure -> metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
                                         && !Failure.of(failure).isTransient()
-                                ? probe(backend, limit)
+                                ? probe(backend, Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
                                 : failedFuture(failure));
     }
 

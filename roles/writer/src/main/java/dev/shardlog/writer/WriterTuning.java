@@ -30,6 +30,10 @@ public record WriterTuning(
     public static final WriterTuning DEFAULT = new WriterTuning(
             LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES, 512 << 20, Duration.ofSeconds(4));
 
+    public WriterTuning(LogTuning log, Duration flushGap, long unreleasedBytes, long cacheBytes, long segmentBytes, Duration minSegmentAge) {
+        this(log, flushGap, unreleasedBytes, cacheBytes, Long.MAX_VALUE, segmentBytes, minSegmentAge);
+    }
+
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
     Duration minSegmentAge(long bytes) {
         return bytes < LARGE_SEGMENT_BYTES ? minSegmentAge : minSegmentAge.dividedBy(2);
