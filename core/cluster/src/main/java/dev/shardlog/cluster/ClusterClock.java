@@ -111,7 +111,8 @@ public final class ClusterClock {
                 state.members().values().stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
-                .thenComparingLong(member -> sharing(chosen, member, other -> other.address().host()))
+                .thenComparingLong(member ->
+                        sharing(chosen, member, other -> other.address().host()))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))
                 .thenComparing(Member::name);
         while (chosen.size() < SOURCES && !left.isEmpty()) {
@@ -182,7 +183,8 @@ public final class ClusterClock {
             if (!includesOwn) {
                 votes.add(ownOffset());
             }
-            if (votes.size() >= QUORUM || (votes.size() == 2 && (allAgree(votes) || loop.hasElapsed(startedNs, TIE_PATIENCE)))) {
+            if (votes.size() >= QUORUM
+                    || (votes.size() == 2 && (allAgree(votes) || loop.hasElapsed(startedNs, TIE_PATIENCE)))) {
                 adopt(lowerMedian(votes));
             }
         }

@@ -224,16 +224,9 @@ public final class MetadataClient implements Metadata {
         return release;
     }
 
-    /** Adds what is wrong with this copy. */
+    /** Adds what is wrong with this copy, and with this node's clock. */
     Condition withProblems(Condition condition) {
-        List<String> own = copy.problems();
-        return own.isEmpty()
-                ? condition
-                : new Condition(
-                        condition.waitingFor(),
-                        condition.figures(),
-                        Stream.concat(condition.problems().stream(), own.stream())
-                                .toList());
+        return condition.with(Map.of(), Stream.concat(copy.problems().stream(), clock.problem().stream()).toList());
     }
 
     /** Takes the place of this node in the {@link FeedTree}. */

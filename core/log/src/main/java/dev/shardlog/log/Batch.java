@@ -101,7 +101,9 @@ public record Batch(long position, Block block) {
 
     /** Joins the pieces of one checkpoint. */
     static ByteBuffer checkpointIn(List<Batch> pieces) {
-        ByteBuffer whole = ByteBuffer.allocate(pieces.stream().mapToInt(piece -> piece.checkpoint().remaining()).sum());
+        ByteBuffer whole = ByteBuffer.allocate(pieces.stream()
+                .mapToInt(piece -> piece.checkpoint().remaining())
+                .sum());
         pieces.forEach(piece -> whole.put(piece.checkpoint()));
         return whole.flip();
     }

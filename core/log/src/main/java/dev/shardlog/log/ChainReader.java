@@ -1,11 +1,11 @@
 package dev.shardlog.log;
 
-import dev.shardlog.runtime.Failure;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
+import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +53,21 @@ public final class ChainReader {
 
     private CompletableFuture<List<Batch>> blocks(Segment segment, long offset, long limit, int maxBytes) {
         return loglet(segment).read(offset, limit, maxBytes).thenApply(blocks -> {
-            if (blocks.isEmpty() || offset < blocks.getFirst().offset() || offset >= blocks.getFirst().nextOffset()) {
+            if (blocks.isEmpty()
+                    || offset < blocks.getFirst().offset()
+                    || offset >= blocks.getFirst().nextOffset()) {
                 throw nonsense(segment, offset, "nothing at that offset");
             }
             long expected = blocks.getFirst().offset();
             List<Batch> batches = new ArrayList<>(blocks.size());
             for (Block block : blocks) {
-                if (!block.segment().equals(segment.storedAs()) || block.offset() != expected || block.nextOffset() > limit) {
-                    throw nonsense(segment, offset, "offsets " + block.offset() + " to " + block.nextOffset() + " of " + block.segment());
+                if (!block.segment().equals(segment.storedAs())
+                        || block.offset() != expected
+                        || block.nextOffset() > limit) {
+                    throw nonsense(
+                            segment,
+                            offset,
+                            "offsets " + block.offset() + " to " + block.nextOffset() + " of " + block.segment());
                 }
                 expected = block.nextOffset();
                 batches.add(new Batch(segment.start() + block.offset() - segment.openingLength(), block));

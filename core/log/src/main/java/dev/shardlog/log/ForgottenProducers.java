@@ -55,7 +55,9 @@ final class ForgottenProducers {
             Map<Integer, List<Range>> classes = ranges.stream()
                     .sorted(Comparator.comparingLong(Range::from))
                     .collect(Collectors.groupingBy(
-                            range -> Long.numberOfLeadingZeros(range.lastSequence()), TreeMap::new, Collectors.toList()));
+                            range -> Long.numberOfLeadingZeros(range.lastSequence()),
+                            TreeMap::new,
+                            Collectors.toList()));
             ranges = new ArrayList<>();
             classes.values().forEach(sorted -> join(sorted, nowMicros));
         }
@@ -82,7 +84,9 @@ final class ForgottenProducers {
             } else {
                 Range last = ranges.removeLast();
                 ranges.add(new Range(
-                        last.from(), Math.max(last.to(), next.to()), Math.max(last.lastSequence(), next.lastSequence())));
+                        last.from(),
+                        Math.max(last.to(), next.to()),
+                        Math.max(last.lastSequence(), next.lastSequence())));
             }
         }
     }

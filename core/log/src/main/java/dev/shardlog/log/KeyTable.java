@@ -62,7 +62,13 @@ final class KeyTable {
             if (rows[at + ISSUED] == key.issuedMicros() && rows[at + NONCE] == key.nonce()) {
                 return key.isClaim() && hasExpired(row, now)
                         ? null
-                        : new Receipt(released -> {}, 1, rows[at + POSITION], rows[at + TIMESTAMP], (int) rows[at + LINK_AND_CHECKSUM], 0);
+                        : new Receipt(
+                                released -> {},
+                                1,
+                                rows[at + POSITION],
+                                rows[at + TIMESTAMP],
+                                (int) rows[at + LINK_AND_CHECKSUM],
+                                0);
             }
             long back = rows[at + LINK_AND_CHECKSUM] >>> Integer.SIZE;
             row = back == 0 ? 0 : row - back;
@@ -76,7 +82,11 @@ final class KeyTable {
                     pending.remove(key);
                     append(key.issuedMicros(), key.nonce(), position, timestamp, checksum);
                 },
-                1, position, timestamp, checksum, 0);
+                1,
+                position,
+                timestamp,
+                checksum,
+                0);
         pending.put(key, receipt);
         return receipt;
     }
@@ -121,7 +131,8 @@ final class KeyTable {
         next = first;
         while (next < end) {
             int at = (int) (next % oldCapacity) * FIELDS;
-            append(old[at + ISSUED], old[at + NONCE], old[at + POSITION], old[at + TIMESTAMP], (int) old[at + LINK_AND_CHECKSUM]);
+            append(old[at + ISSUED], old[at + NONCE], old[at + POSITION], old[at + TIMESTAMP], (int)
+                    old[at + LINK_AND_CHECKSUM]);
         }
     }
 

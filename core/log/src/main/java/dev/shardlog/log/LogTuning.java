@@ -14,11 +14,12 @@ import java.time.Duration;
  * @param checkpointBlockBytes a larger checkpoint spans blocks, which only one that opens a segment can do
  */
 public record LogTuning(
-        int producers, Duration producerIdle, int receipts, int keys, int checkpointEveryBytes, int checkpointBlockBytes) {
-    public LogTuning(int producers, Duration producerIdle, int checkpointEveryBytes) {
-        this(producers, producerIdle, 262_144, Limits.SHARD_KEYS, checkpointEveryBytes, 1 << 10);
-    }
-
+        int producers,
+        Duration producerIdle,
+        int receipts,
+        int keys,
+        int checkpointEveryBytes,
+        int checkpointBlockBytes) {
     public static final LogTuning DEFAULT =
             new LogTuning(16_384, Duration.ofDays(1), 262_144, Limits.SHARD_KEYS, 128 << 10, 4 << 20);
 }

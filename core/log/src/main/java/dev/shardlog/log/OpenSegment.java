@@ -1,11 +1,11 @@
 package dev.shardlog.log;
 
-import java.util.ArrayDeque;
 import static dev.shardlog.runtime.Invariants.require;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayDeque;
 
 /** A segment that this writer is appending to, and how far it has got. */
 final class OpenSegment implements Loglet.Listener {

@@ -67,7 +67,8 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
                     at.backend(),
                     at.placement(),
                     start,
-                    flags >> 1, (flags & 1) != 0,
+                    flags >> 1,
+                    (flags & 1) != 0,
                     end.length() == NONE ? null : end));
         }
         return new Chain(epoch, copies, List.copyOf(segments));

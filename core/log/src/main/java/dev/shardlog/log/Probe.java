@@ -1,6 +1,5 @@
 package dev.shardlog.log;
 
-import static dev.shardlog.runtime.Invariants.require;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.loglet.Backend;
@@ -43,9 +42,9 @@ public final class Probe implements Loglet.Listener {
         CompletableFuture<Duration> tried = probe.durable.thenCompose(done -> {
             Duration appendTook = Duration.ofNanos(loop.nowNs() - startNs);
             return loglet.read(0, 1, PAYLOAD_BYTES).thenApply(blocks -> {
-                require(
-                        blocks.getFirst().payload().equals(ByteBuffer.wrap(payload)),
-                        "a backend returns what it stored");
+                if (blocks.isEmpty() || !blocks.getFirst().payload().equals(ByteBuffer.wrap(payload))) {
+                    throw Failure.unknown("it returned other bytes than it was given");
+                }
                 return appendTook;
             });
         });

@@ -91,7 +91,8 @@ final class ProducerTable {
     static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint, long nowMicros) {
         long layout = checkpoint.position(Long.BYTES).getLong();
         // A watermark that lies ahead is a wrong clock's, and would refuse every producer until then.
-        ProducerTable table = layout > 0 ? forgetting(tuning, Math.min(layout - 1, nowMicros)) : new ProducerTable(tuning);
+        ProducerTable table =
+                layout > 0 ? forgetting(tuning, Math.min(layout - 1, nowMicros)) : new ProducerTable(tuning);
         List<Map.Entry<ProducerId, Receipt>> oldKeys = new ArrayList<>();
         for (int producers = checkpoint.getInt(); producers > 0; producers--) {
             ProducerId producer = new ProducerId(checkpoint.getLong(), checkpoint.getLong());
@@ -108,7 +109,9 @@ final class ProducerTable {
         oldKeys.sort(Comparator.comparingLong(key -> key.getValue().position));
         for (Map.Entry<ProducerId, Receipt> key : oldKeys) {
             Receipt receipt = key.getValue();
-            table.keys.add(key.getKey(), receipt.position, receipt.timestamp, receipt.checksum).released();
+            table.keys
+                    .add(key.getKey(), receipt.position, receipt.timestamp, receipt.checksum)
+                    .released();
         }
         if (layout == LAYOUT) {
             table.forgotten.decode(checkpoint);
@@ -222,8 +225,13 @@ final class ProducerTable {
         addedSinceSweep = 0;
         long aheadMicros = now.clusterMicros() + AHEAD_MICROS;
         long farMicros = now.clusterMicros() + FAR_AHEAD_MICROS;
-        histories.entrySet().removeIf(known -> known.getKey().issuedMicros() > farMicros && known.getValue().last().position < released);
-        datedAhead = (int) histories.keySet().stream().filter(producer -> producer.issuedMicros() > aheadMicros).count();
+        histories
+                .entrySet()
+                .removeIf(known -> known.getKey().issuedMicros() > farMicros
+                        && known.getValue().last().position < released);
+        datedAhead = (int) histories.keySet().stream()
+                .filter(producer -> producer.issuedMicros() > aheadMicros)
+                .count();
 
         long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
         long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(aheadMicros) : 0;
@@ -254,7 +262,9 @@ final class ProducerTable {
 
     /** A pipeline that stops leaves its whole window behind. The idlest lose theirs, and a resend is then refused. */
     private void dropReceipts(long released, long nowMicros) {
-        long spare = histories.values().stream().mapToLong(history -> history.size() - 1).sum();
+        long spare = histories.values().stream()
+                .mapToLong(history -> history.size() - 1)
+                .sum();
         long many = tuning.receipts() / MANY_RECEIPTS_DIVISOR;
         if (spare <= many) {
             return;

@@ -38,7 +38,14 @@ public record Segment(
     public record End(long length, long atMicros, long bytes) {}
 
     /** A segment whose checkpoint is one block. */
-    public Segment(SegmentId id, @Nullable SegmentId copy, String backend, Placement placement, long start, boolean checkpointed, @Nullable End end) {
+    public Segment(
+            SegmentId id,
+            @Nullable SegmentId copy,
+            String backend,
+            Placement placement,
+            long start,
+            boolean checkpointed,
+            @Nullable End end) {
         this(id, copy, backend, placement, start, 0, checkpointed, end);
     }
 
@@ -84,7 +91,9 @@ public record Segment(
 
     /** A roll keeps its place, and a long chain should hold that once in memory. */
     Segment sharingPlaceWith(Segment other) {
-        return liesWith(other) ? new Segment(id, copy, other.backend, other.placement, start, extraBlocks, checkpointed, end) : this;
+        return liesWith(other)
+                ? new Segment(id, copy, other.backend, other.placement, start, extraBlocks, checkpointed, end)
+                : this;
     }
 
     Segment ended(End at) {

@@ -1,8 +1,5 @@
 package dev.shardlog.log;
 
-import dev.shardlog.protocol.ProducerId;
-import java.util.function.Supplier;
-import java.util.Arrays;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
@@ -11,12 +8,15 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,7 +241,8 @@ public final class ShardLog {
         producers.sweep(released, clock.now());
         byte[] checkpoint = checkpoint(start);
         needsNewSegment = false;
-        int pieceBytes = Math.max(tuning.checkpointBlockBytes(), Math.ceilDiv(checkpoint.length, Segment.MAX_OPENING_BLOCKS));
+        int pieceBytes =
+                Math.max(tuning.checkpointBlockBytes(), Math.ceilDiv(checkpoint.length, Segment.MAX_OPENING_BLOCKS));
         Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start)
                 .openingWith(Math.ceilDiv(checkpoint.length, pieceBytes));
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
@@ -367,7 +368,10 @@ public final class ShardLog {
     /** How long the oldest batch that is not released has been with the backend. */
     public Duration lag() {
         return Duration.of(
-                pending.isEmpty() ? 0 : clock.now().shardMicros() - pending.getFirst().timestamp(), ChronoUnit.MICROS);
+                pending.isEmpty()
+                        ? 0
+                        : clock.now().shardMicros() - pending.getFirst().timestamp(),
+                ChronoUnit.MICROS);
     }
 
     /** The chain's open segment. */

@@ -1,20 +1,20 @@
 package dev.shardlog.log;
 
-import java.util.concurrent.CompletionException;
-import java.util.Objects;
-import java.nio.ByteBuffer;
-import dev.shardlog.runtime.Failure;
-import static java.util.Objects.requireNonNullElse;
 import static dev.shardlog.runtime.Invariants.require;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Loglet;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,8 @@ public final class Takeover {
                 .thenCompose(open -> findTail(reader.loglet(open)))
                 .thenCompose(length -> rebuild(last, length))
                 .exceptionally(error -> {
-                    Throwable cause = error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
+                    Throwable cause =
+                            error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
                     throw switch (cause) {
                         case Failure failure -> failure;
                         case Error fatal -> throw fatal;
@@ -111,13 +112,17 @@ public final class Takeover {
                         .filter(Segment::checkpointed)
                         .findFirst();
         if (source.isEmpty()) {
-            return completedFuture(end == 0 ? new Inheritance(last, length, new ProducerTable(tuning), 0) : withoutCheckpoint(last, length));
+            return completedFuture(
+                    end == 0
+                            ? new Inheritance(last, length, new ProducerTable(tuning), 0)
+                            : withoutCheckpoint(last, length));
         }
         return newestCheckpoint(source.get(), end).thenCompose(pieces -> {
             ByteBuffer checkpoint = Batch.checkpointIn(pieces);
             long asOf = ProducerTable.asOf(checkpoint);
             ProducerTable producers = ProducerTable.restore(tuning, checkpoint, nowMicros);
-            Inheritance found = new Inheritance(last, length, producers, pieces.getFirst().timestamp());
+            Inheritance found =
+                    new Inheritance(last, length, producers, pieces.getFirst().timestamp());
             return replay(found, source.get(), asOf, end, FIRST_REPLAY_BYTES);
         });
     }
@@ -169,7 +174,9 @@ public final class Takeover {
             for (Batch batch : batches) {
                 long position = batch.position();
                 for (Entry entry : batch.entries()) {
-                    found.producers.add(entry, position, batch.timestamp(), nowMicros).released();
+                    found.producers
+                            .add(entry, position, batch.timestamp(), nowMicros)
+                            .released();
                     position += entry.count();
                 }
                 found.timestamp = Math.max(found.timestamp, batch.timestamp());

@@ -1,8 +1,5 @@
 package dev.shardlog.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Block;
@@ -18,10 +15,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProducerTableTest {
     private static final LogTuning TUNING = new LogTuning(8, Duration.ofHours(1), 640, 4, 1024, 1024);
@@ -97,8 +97,7 @@ class ProducerTableTest {
     @Test
     void aPipelineKeepsItsWindowAndShowsItsGaps() {
         for (int sequence = 1; sequence <= 5; sequence++) {
-            add(entry(PRODUCER, sequence, Math.min(sequence, 3)), sequence, 0)
-                    .released();
+            add(entry(PRODUCER, sequence, Math.min(sequence, 3)), sequence, 0).released();
         }
         assertThat(match(table, entry(PRODUCER, 2, 1))).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT));
         assertThat(match(table, entry(PRODUCER, 3, 1))).isInstanceOf(ProducerTable.Resend.class);
@@ -122,8 +121,7 @@ class ProducerTableTest {
         long later = 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         for (int key = 0; key < 2; key++) {
             add(entry(ProducerId.claiming(key), 1, 0), 2L * key, 500).released();
-            add(entry(ProducerId.claimed(key, 500), 1, 0), 2L * key + 1, 500)
-                    .released();
+            add(entry(ProducerId.claimed(key, 500), 1, 0), 2L * key + 1, 500).released();
         }
         sweep(4, 600);
         ProducerTable full = restored(4);
@@ -200,7 +198,9 @@ class ProducerTableTest {
                 sweep(next, nowMicros);
             }
         }
-        assertThat(logged).hasSizeGreaterThan(1000).allSatisfy(entry -> assertThat(match(table, entry)).isNotEqualTo(FRESH));
+        assertThat(logged)
+                .hasSizeGreaterThan(1000)
+                .allSatisfy(entry -> assertThat(match(table, entry)).isNotEqualTo(FRESH));
     }
 
     @ParameterizedTest
@@ -216,18 +216,21 @@ class ProducerTableTest {
     @Test
     void aTableThatAnEarlierReleaseFilledWithIdsDatedAheadOpensAgain() {
         for (int made = 0; made < 20; made++) {
-            add(entry(new ProducerId(made < 10 ? DAY + made : Long.MAX_VALUE - made, made), 1, 0), next++, 0).released();
+            add(entry(new ProducerId(made < 10 ? DAY + made : Long.MAX_VALUE - made, made), 1, 0), next++, 0)
+                    .released();
         }
         table = restored(next);
         sweep(next, nowMicros);
         churn(100, 1);
         assertThat(offer(entry(new ProducerId(DAY, 0), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
-        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0))).isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
+        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0)))
+                .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
     }
 
     @Test
     void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
-        ByteBuffer old = ByteBuffer.allocate(28).putLong(5).putLong(2 * DAY).putInt(0).putLong(2 * DAY);
+        ByteBuffer old =
+                ByteBuffer.allocate(28).putLong(5).putLong(2 * DAY).putInt(0).putLong(2 * DAY);
         table = ProducerTable.restore(TUNING, old.flip(), nowMicros);
         table = restored(5);
         assertThat(offer(entry(PRODUCER, 9, 0))).isEqualTo(EXPIRED);
@@ -255,12 +258,17 @@ class ProducerTableTest {
         offer(entry(ProducerId.claiming(7), 1, 0));
         ProducerTable heir = restored(next);
         nowMicros += KeyTable.KEPT_MICROS;
-        assertThat(List.of(table, heir)).allSatisfy(owner -> assertThat(match(owner, again)).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT)));
+        assertThat(List.of(table, heir))
+                .allSatisfy(owner ->
+                        assertThat(match(owner, again)).isEqualTo(new ProducerTable.Refused(Verdict.CONFLICT)));
         nowMicros++;
         assertThat(match(heir, again)).isEqualTo(FRESH);
         assertThat(offer(again)).isEqualTo(FRESH);
         heir.add(again, 1, nowMicros, nowMicros).released();
-        assertThat(match(heir, again)).isInstanceOfSatisfying(ProducerTable.Resend.class, resend -> assertThat(resend.original().position).isEqualTo(1));
+        assertThat(match(heir, again))
+                .isInstanceOfSatisfying(
+                        ProducerTable.Resend.class,
+                        resend -> assertThat(resend.original().position).isEqualTo(1));
     }
 
     @Test
@@ -273,7 +281,8 @@ class ProducerTableTest {
         }
         table = ProducerTable.restore(LogTuning.DEFAULT, ByteBuffer.wrap(table.checkpoint(next)), nowMicros);
         for (int key = keys - 800 * 300; key < keys; key++) {
-            assertThat(((ProducerTable.Resend) offer(entry(ProducerId.claiming(key), 1, 0))).original().position).isEqualTo(key);
+            assertThat(((ProducerTable.Resend) offer(entry(ProducerId.claiming(key), 1, 0))).original().position)
+                    .isEqualTo(key);
         }
     }
 

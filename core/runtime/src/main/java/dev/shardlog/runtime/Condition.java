@@ -2,6 +2,8 @@ package dev.shardlog.runtime;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What a node says of itself in its heartbeats.
@@ -9,8 +11,9 @@ import java.util.Map;
  * @param waitingFor why the node is not caught up, in words for an operator; empty when it is
  * @param figures measurements by name, such as {@link #STORED_BYTES}
  * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
+ * @param unwritable the shards of a writer that have an open segment, and yet acknowledge nothing
  */
-public record Condition(String waitingFor, Map<String, Long> figures, List<String> problems) {
+public record Condition(String waitingFor, Map<String, Long> figures, List<String> problems, List<Integer> unwritable) {
     /** The log data on the disk of a broker or an object store. */
     public static final String STORED_BYTES = "stored_bytes";
 
@@ -31,6 +34,24 @@ public record Condition(String waitingFor, Map<String, Long> figures, List<Strin
 
     public Condition(String waitingFor, Map<String, Long> figures) {
         this(waitingFor, figures, List.of());
+    }
+
+    public Condition(String waitingFor, Map<String, Long> figures, List<String> problems) {
+        this(waitingFor, figures, problems, List.of());
+    }
+
+    /** The same, with more figures and problems. */
+    public Condition with(Map<String, Long> moreFigures, List<String> moreProblems) {
+        if (moreFigures.isEmpty() && moreProblems.isEmpty()) {
+            return this;
+        }
+        Map<String, Long> all = new TreeMap<>(figures);
+        all.putAll(moreFigures);
+        return new Condition(
+                waitingFor,
+                all,
+                Stream.concat(problems.stream(), moreProblems.stream()).toList(),
+                unwritable);
     }
 
     public boolean ready() {

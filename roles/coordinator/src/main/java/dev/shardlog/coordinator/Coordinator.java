@@ -69,7 +69,10 @@ public final class Coordinator {
 
     private void startTrimming() {
         Trimmer trimmer = new Trimmer();
-        loop.every(TRIM_EVERY, new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata.nowMicros()) : Optional.empty())::run);
+        loop.every(
+                TRIM_EVERY,
+                new Duty(state -> metadata.knowsTime() ? trimmer.plan(state, metadata.nowMicros()) : Optional.empty())
+                        ::run);
     }
 
     private void startWeighing(Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {

@@ -1,6 +1,5 @@
 package dev.shardlog.coordinator;
 
-import java.util.function.LongSupplier;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.OrderCommand.Steer;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Takes plans from wave to wave, and rolls back one whose guard trips. It remembers only for how long it has seen each

@@ -34,7 +34,8 @@ final class Trimmer {
         List<SegmentId> keep = firstKept(chains, state.settings().expiredMicros(nowMicros), nowMicros).stream()
                 .filter(id -> {
                     Chain chain = chains.get(id.shard());
-                    return chain.trim(id, state.needed(id.shard())).segments().size() < chain.segments().size();
+                    return chain.trim(id, state.needed(id.shard())).segments().size()
+                            < chain.segments().size();
                 })
                 .toList();
         return keep.isEmpty() ? Optional.empty() : Optional.of(new ChainCommand.Trim(keep));
@@ -45,7 +46,8 @@ final class Trimmer {
         Map<SegmentId, Long> misdated = new HashMap<>();
         List<SegmentId> kept = new ArrayList<>();
         for (Chain chain : chains) {
-            Optional.ofNullable(firstKept(chain, expiredMicros, nowMicros, misdated)).ifPresent(kept::add);
+            Optional.ofNullable(firstKept(chain, expiredMicros, nowMicros, misdated))
+                    .ifPresent(kept::add);
         }
         firstSeenMicros = misdated;
         return kept;

@@ -27,7 +27,8 @@ class TrimmerTest {
     }
 
     private int expired(Chain chain, long hour) {
-        List<SegmentId> kept = trimmer.firstKept(List.of(chain), TimeUnit.HOURS.toMicros(hour - 48), TimeUnit.HOURS.toMicros(hour));
+        List<SegmentId> kept =
+                trimmer.firstKept(List.of(chain), TimeUnit.HOURS.toMicros(hour - 48), TimeUnit.HOURS.toMicros(hour));
         return kept.isEmpty() ? 0 : kept.getFirst().number();
     }
 

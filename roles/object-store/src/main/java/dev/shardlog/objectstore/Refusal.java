@@ -1,9 +1,9 @@
 package dev.shardlog.objectstore;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Failure;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 
 /** An error in S3's terms. */

@@ -1,6 +1,5 @@
 package dev.shardlog.objectstore;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.bucket.BucketConfig;
@@ -15,6 +14,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.http.ContentStreamProvider;
@@ -30,8 +30,9 @@ final class Signatures {
             + "(?<region>[^/]+)/s3/aws4_request, ?SignedHeaders=(?<headers>[a-z0-9;-]+), ?Signature=[0-9a-f]{64}");
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
-    private static final DateTimeFormatter HTTP_DATE =
-            DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
+                    "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+            .withZone(ZoneOffset.UTC);
     private static final Duration MAX_SKEW = Duration.ofMinutes(15);
 
     private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
@@ -106,7 +107,10 @@ final class Signatures {
             Instant now = clock.instant();
             if (Duration.between(signedAt, now).abs().compareTo(MAX_SKEW) > 0) {
                 // S3's clients sign by the Date of this refusal from then on, so neither side's clock has to be right.
-                throw new Refusal(403, "RequestTimeTooSkewed", "the request's time is over 15 minutes off",
+                throw new Refusal(
+                        403,
+                        "RequestTimeTooSkewed",
+                        "the request's time is over 15 minutes off",
                         Map.of("Date", HTTP_DATE.format(now)));
             }
             return signedAt;

@@ -51,13 +51,16 @@ class SkewedStoreTest {
     @Timeout(120)
     void aClientWhoseClockDiffersFromTheStoresIsRefusedOnlyOnce(int days) throws Exception {
         Address address = new Address("127.0.0.1", RealStore.freePort());
-        BucketConfig config = new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", RealStore.KEYS);
+        BucketConfig config =
+                new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", RealStore.KEYS);
         Signatures signatures = new Signatures(RealStore.KEYS, Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));
         try (EventLoop loop = new EventLoop("store", Throwable::printStackTrace);
                 Client client = new Client(config, "cluster")) {
             new HttpServer(loop, address, ObjectStore.HTTP_LIMITS, new Door(signatures));
             assertThatThrownBy(() -> client.get("key"))
-                    .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.isTransient()).isTrue());
+                    .isInstanceOfSatisfying(
+                            Failure.class,
+                            failure -> assertThat(failure.isTransient()).isTrue());
             assertThat(client.get("key")).contains("value".getBytes(UTF_8));
         }
     }

@@ -1,8 +1,7 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.log.ShardLog;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes appends in, within a bound on memory, and sees that each is answered within a bound on time. */
 final class Intake {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard in one epoch that this run of the writer holds: first being taken over, then with a log that takes entries. */
 final class OwnedShard {
-    private record Parked(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {}
+    private record Parked(
+            Entry entry, Reply reply, int place, @Nullable Verdict refusal) {}
 
     final int number;
     final int epoch;
@@ -134,7 +135,8 @@ final class OwnedShard {
     /** Call once a tick. Returns for how many the log has waited and released nothing, on whichever backends. */
     int countSilence() {
         ShardLog open = writableLog();
-        boolean waits = open != null && open.tail() == acknowledgedTail && (open.awaitsBackend() || open.unreleasedBytes() > 0);
+        boolean waits =
+                open != null && open.tail() == acknowledgedTail && (open.awaitsBackend() || open.unreleasedBytes() > 0);
         acknowledgedTail = open == null ? 0 : open.tail();
         silentTicks = waits ? silentTicks + 1 : 0;
         return silentTicks;

@@ -1,9 +1,5 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.protocol.LogRecord;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,7 +19,9 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Routes;
+import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.reader.ClaimTails;
 import dev.shardlog.reader.ConfirmTails;
 import dev.shardlog.reader.Fetch;
@@ -35,14 +33,17 @@ import dev.shardlog.runtime.Presence;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,9 @@ public final class Writer {
 
     /** Between takeovers of a shard whose stored state is broken. */
     private static final Duration BROKEN_PAUSE = Duration.ofSeconds(1);
+
+    /** By then a shard that acknowledges nothing has refused writes, and a fallback would have helped if it could. */
+    private static final Duration UNWRITABLE_AFTER = Duration.ofSeconds(3);
 
     private static final int NAMED_CAUSES = 8;
 
@@ -162,11 +166,14 @@ public final class Writer {
             return;
         }
         Chain chain = metadata.state().shard(owned.number).chain();
-        loop.when(new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros()).run(), found -> resume(owned, found), failure -> {
-            LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
-            owned.waitFor(failure.getMessage());
-            loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : TICK, () -> takeOver(owned));
-        });
+        loop.when(
+                new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros()).run(),
+                found -> resume(owned, found),
+                failure -> {
+                    LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+                    owned.waitFor(failure.getMessage());
+                    loop.schedule(failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : TICK, () -> takeOver(owned));
+                });
     }
 
     private void resume(OwnedShard owned, Takeover.Inheritance found) {
@@ -201,10 +208,12 @@ public final class Writer {
         // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
         long startNs = loop.nowNs();
         return Probe.run(loop, backends.apply(backend), spare, limit)
-                .exceptionallyCompose(
-                        failure -> metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
+                .exceptionallyCompose(failure ->
+                        metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
                                         && !Failure.of(failure).isTransient()
-                                ? probe(backend, Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
+                                ? probe(
+                                        backend,
+                                        Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
                                 : failedFuture(failure));
     }
 
@@ -265,7 +274,17 @@ public final class Writer {
         figures.put("overloaded_entries", intake.refusals());
         figures.put("idempotency_keys", intake.keys());
         figures.put("fallbacks", fallback.fallbacks());
-        presence.report(new Condition(waitingFor, figures));
+        List<Integer> silent = new ArrayList<>();
+        for (OwnedShard shard : shards.all()) {
+            if (shard.countSilence() >= UNWRITABLE_AFTER.dividedBy(TICK)) {
+                silent.add(shard.number);
+            }
+        }
+        List<String> problems = silent.isEmpty()
+                ? List.of()
+                : List.of("no backend confirms the writes of shards "
+                        + ShardSet.format(silent.stream().sorted().toList()));
+        presence.report(new Condition(waitingFor, figures, problems, silent));
     }
 
     /** Names the first shard that waits for each thing. */

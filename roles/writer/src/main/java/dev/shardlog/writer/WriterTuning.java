@@ -28,11 +28,13 @@ public record WriterTuning(
     private static final long KEY_HEAP_BYTES = 72;
 
     public static final WriterTuning DEFAULT = new WriterTuning(
-            LogTuning.DEFAULT, Duration.ofNanos(500_000), 96 << 20, 64 << 20, Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES, 512 << 20, Duration.ofSeconds(4));
-
-    public WriterTuning(LogTuning log, Duration flushGap, long unreleasedBytes, long cacheBytes, long segmentBytes, Duration minSegmentAge) {
-        this(log, flushGap, unreleasedBytes, cacheBytes, Long.MAX_VALUE, segmentBytes, minSegmentAge);
-    }
+            LogTuning.DEFAULT,
+            Duration.ofNanos(500_000),
+            96 << 20,
+            64 << 20,
+            Runtime.getRuntime().maxMemory() / 4 / KEY_HEAP_BYTES,
+            512 << 20,
+            Duration.ofSeconds(4));
 
     /** Under a heavy load and a short retention, most of what brokers hold is what waits for its segment to end. */
     Duration minSegmentAge(long bytes) {

@@ -67,10 +67,11 @@ public final class SimCluster {
 
     /** Small enough that a short run rolls segments, takes checkpoints, fills queues and misses the cache. */
     private static final WriterTuning WRITER = new WriterTuning(
-            new LogTuning(48, Duration.ofDays(1), 1 << 10),
+            new LogTuning(48, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
             Duration.ofNanos(500_000),
             64 << 10,
             4 << 10,
+            6000,
             32 << 10,
             Duration.ofSeconds(3));
 

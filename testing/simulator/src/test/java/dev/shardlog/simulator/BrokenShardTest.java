@@ -45,4 +45,23 @@ class BrokenShardTest {
         assertThat(call.await().position()).isZero();
         assertThat(scene.verify()).isEqualTo(1);
     }
+
+    @Test
+    void aWriterThatReachesNoBackendNamesTheShardsThatTakeNoWrites() {
+        Scene scene = new Scene(1, BROKERS);
+        String writer = scene.owner(0);
+        Wires.Rule cut = scene.world
+                .wires()
+                .drop(scene.between(writer, "broker", false).or(scene.between(writer, "object", false)));
+        var stuck = scene.call(0).send();
+        scene.runMillis(4000);
+        for (int second = 0; second < 20; second++) {
+            assertThat(scene.cluster.condition(writer).unwritable()).containsExactly(0);
+            scene.runMillis(1000);
+        }
+        cut.lift();
+        scene.world.await(stuck);
+        scene.runMillis(200);
+        assertThat(scene.cluster.condition(writer).unwritable()).isEmpty();
+    }
 }

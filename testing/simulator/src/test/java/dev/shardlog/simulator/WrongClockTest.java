@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +20,8 @@ class WrongClockTest {
 
     private void assertDatedRightly() {
         long beforeMicros = scene.app.wallMicros();
-        assertThat(scene.call(0).await().timestamp()).isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
+        assertThat(scene.call(0).await().timestamp())
+                .isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
     }
 
     @ParameterizedTest
@@ -38,14 +40,17 @@ class WrongClockTest {
         long beforeMicros = scene.app.wallMicros();
         var last = scene.open(0).id();
         scene.switchTo(OBJECTS);
-        assertThat(scene.shard(0).chain().find(last).end().atMicros()).isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
+        assertThat(scene.shard(0).chain().find(last).end().atMicros())
+                .isBetween(beforeMicros - 100_000, scene.app.wallMicros() + 100_000);
         scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
     }
 
     @Test
     void aWriterThatStartsWithAWrongClockTakesOverByTheOthers() {
         scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
-        scene.cluster.names().stream().filter(name -> !name.startsWith("writer")).forEach(scene.cluster::reboot);
+        scene.cluster.names().stream()
+                .filter(name -> !name.startsWith("writer"))
+                .forEach(scene.cluster::reboot);
         scene.cluster.reboot("writer-1");
         scene.cluster.node("writer-1").skewClock(Duration.ofDays(2));
         assertDatedRightly();
@@ -54,15 +59,18 @@ class WrongClockTest {
     @Test
     void aCoordinatorThatIsAheadTrimsNothingEarly() {
         scene.allowCleanup();
-        scene.cluster.names(Role.COORDINATOR).forEach(name -> scene.cluster.node(name).skewClock(Duration.ofDays(3)));
+        scene.cluster
+                .names(Role.COORDINATOR)
+                .forEach(name -> scene.cluster.node(name).skewClock(Duration.ofDays(3)));
         for (String backend : new String[] {OBJECTS, BROKERS, OBJECTS, BROKERS}) {
             scene.call(0).await();
             var last = scene.open(0).id();
             scene.switchTo(backend);
             long endedMicros = scene.shard(0).chain().find(last).end().atMicros();
             scene.until("cleanup", () -> scene.shard(0).chain().find(last) == null);
-            assertThat(scene.app.wallMicros() - endedMicros).isGreaterThanOrEqualTo(
-                    TimeUnit.MILLISECONDS.toMicros(scene.cluster.state().settings().retentionMillis()));
+            assertThat(scene.app.wallMicros() - endedMicros)
+                    .isGreaterThanOrEqualTo(TimeUnit.MILLISECONDS.toMicros(
+                            scene.cluster.state().settings().retentionMillis()));
         }
     }
 
@@ -78,6 +86,24 @@ class WrongClockTest {
         assertThat(keyed.await()).isEqualTo(claim);
         assertThat(numbered.await()).isEqualTo(write);
         assertDatedRightly();
+    }
+
+    @Test
+    void aNodeSaysThatItsClockIsWrongForAsLongAsItIs() {
+        var observer = scene.cluster.attach("observer").metadata();
+        scene.cluster.node("broker-1").skewClock(Duration.ofSeconds(-20));
+        scene.runMillis(2000);
+        scene.world
+                .await(observer.conditions())
+                .forEach((name, condition) -> assertThat(condition.problems())
+                        .isEqualTo(
+                                name.equals("broker-1")
+                                        ? List.of("its clock is 20 s behind the cluster's time")
+                                        : List.of()));
+        scene.cluster.node("broker-1").skewClock(Duration.ZERO);
+        scene.runMillis(300);
+        assertThat(scene.world.await(observer.conditions()).get("broker-1").problems())
+                .isEmpty();
     }
 
     @Test

@@ -8,8 +8,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -40,11 +38,9 @@ final class ProcessFigures {
 
     private void report(Condition now) {
         condition = now;
-        Map<String, Long> figures = new TreeMap<>(now.figures());
+        Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.CPU_MICROS, cpuMicros);
         tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
-        List<String> problems = new ArrayList<>(now.problems());
-        problems.addAll(disk.problems());
-        presence.report(new Condition(now.waitingFor(), figures, problems));
+        presence.report(now.with(figures, disk.problems()));
     }
 }

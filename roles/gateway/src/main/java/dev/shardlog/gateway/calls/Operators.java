@@ -4,7 +4,6 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.gateway.http.ApiCall;
-import dev.shardlog.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
 
 /** Signs operators' commands, so that the history says who gave them and when. */

@@ -37,8 +37,8 @@ public final class WriteEndpoints {
     }
 
     public CompletableFuture<Reply> newProducer(ApiCall call) {
-        return completedFuture(
-                Replies.ok(Map.of("producer", ProducerId.issue(loop, metadata.nowMicros()).toString())));
+        return completedFuture(Replies.ok(
+                Map.of("producer", ProducerId.issue(loop, metadata.nowMicros()).toString())));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.

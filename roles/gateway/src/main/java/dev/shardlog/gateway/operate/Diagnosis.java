@@ -168,6 +168,7 @@ final class Diagnosis {
         Segment open = shard.chain().open();
         if (open == null
                 || !shard.isOpen()
+                || condition(shard.owner()).unwritable().contains(shard.number())
                 || survey.obstacles().containsKey(open.backend())
                 || fullBackends.contains(open.backend())) {
             return false;
