@@ -226,7 +226,10 @@ public final class MetadataClient implements Metadata {
 
     /** Adds what is wrong with this copy, and with this node's clock. */
     Condition withProblems(Condition condition) {
-        return condition.with(Map.of(), Stream.concat(copy.problems().stream(), clock.problem().stream()).toList());
+        return condition.with(
+                Map.of(),
+                Stream.concat(copy.problems().stream(), clock.problem().stream())
+                        .toList());
     }
 
     /** Takes the place of this node in the {@link FeedTree}. */

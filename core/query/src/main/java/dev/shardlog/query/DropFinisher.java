@@ -39,11 +39,13 @@ final class DropFinisher {
     private final Access access;
     private final IndexClient.Log log;
     private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
+    private final long startedNs;
     private Set<String> seenBefore = Set.of();
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
         this.log = log;
+        this.startedNs = access.loop.nowNs();
         access.loop.every(PATROL, this::patrol);
     }
 
@@ -92,13 +94,14 @@ final class DropFinisher {
         return log.append(ofName, 1, drops, APPEND_PATIENCE)
                 .exceptionallyCompose(error -> Failure.of(error).isTransient()
                         ? failedFuture(error)
-                        : log.append(ProducerId.issue(access.loop), 1, drops, APPEND_PATIENCE));
+                        : log.append(
+                                ProducerId.issue(access.loop, access.metadata.nowMicros()), 1, drops, APPEND_PATIENCE));
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */
     private Command.Put finish(String name, String scope, long clearingVersion) {
         String guard = Mappings.INDEXES + scope;
-        long untilMicros = access.loop.wallMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        long untilMicros = access.metadata.nowMicros() + TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
         return new Command.Put(
                 Map.of(Names.CLEARING + name, clearingVersion),
                 access.metadata.state().values().containsKey(guard)
@@ -107,12 +110,20 @@ final class DropFinisher {
                 List.of(Names.CLEARING + name));
     }
 
+    /** A time further off than any that {@link #finish} gives is a wrong clock's, from before this node started. */
+    private boolean isOver(long untilMicros) {
+        long leftMicros = untilMicros - access.metadata.nowMicros();
+        boolean isMisdated = leftMicros > 2 * TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
+        return access.metadata.knowsTime()
+                && (leftMicros <= 0 || (isMisdated && access.loop.hasElapsed(startedNs, Limits.KEY_LIFETIME)));
+    }
+
     /** Removes the retired mappings whose time is up. If another node is first, this commit loses and changes nothing. */
     private void sweep(ClusterState state) {
         Map<String, Long> expected = new TreeMap<>();
         List<String> removals = new ArrayList<>();
         state.values(Names.RETIRED).forEach((key, until) -> {
-            if (removals.size() < SWEPT_VALUES && Wire.decode(until.bytes(), Long.class) <= access.loop.wallMicros()) {
+            if (removals.size() < SWEPT_VALUES && isOver(Wire.decode(until.bytes(), Long.class))) {
                 String scope = key.substring(Names.RETIRED.length());
                 String guard = Mappings.INDEXES + scope;
                 expected.put(guard, requireNonNull(state.values().get(guard)).version());

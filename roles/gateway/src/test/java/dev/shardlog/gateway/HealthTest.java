@@ -8,6 +8,7 @@ import dev.shardlog.client.api.Status;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,13 @@ class HealthTest {
     void redWhenAWriterIsSilent() {
         served.change(cluster -> cluster.silent.add("writer-2"));
         assertHealth(Color.RED, "no writes are taken by shards 2-3");
+    }
+
+    @Test
+    void redWhenAWriterThatAnswersGetsNoWriteConfirmed() {
+        served.change(
+                cluster -> cluster.conditions.put("writer-2", new Condition("", Map.of(), List.of(), List.of(3))));
+        assertHealth(Color.RED, "no writes are taken by shard 3");
     }
 
     @Test
