@@ -99,7 +99,7 @@ final class UploadIntake implements Uploader.Listener {
     /** Forgets the segments that the registry now guards, and answers appends that have waited too long. */
     void tidy() {
         segments.values().removeIf(this::sealIfOver);
-        uploader.probeIfStalled();
+        uploader.tick();
         answer();
     }
 

@@ -47,7 +47,7 @@ final class Uploader {
     private final Listener listener;
     private final Hedging hedging;
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
-    private final List<Table> undescribed = new ArrayList<>();
+    private final DirectoryWriter directories;
     private @Nullable UploadBatch filling;
     private long unconfirmedBytes;
 
@@ -74,6 +74,7 @@ final class Uploader {
         this.fetcher = fetcher;
         this.fences = fences;
         this.listener = listener;
+        this.directories = new DirectoryWriter(context, catalog);
         this.nextFlushNs = loop.nowNs();
         this.budgetAllowsNs = nextFlushNs;
         this.fillerAtNs = nextFlushNs;
@@ -99,8 +100,13 @@ final class Uploader {
         armFlush();
     }
 
+    void tick() {
+        directories.flushIfDue();
+        probeIfStalled();
+    }
+
     /** Writers leave a stalled service, so it has to find out for itself that the store is back. */
-    void probeIfStalled() {
+    private void probeIfStalled() {
         if (isStalled() && unconfirmed.isEmpty() && !probing) {
             probing = true;
             loop.when(
@@ -241,7 +247,7 @@ final class Uploader {
                 .thenCompose(done -> {
                     storeAnswered();
                     fetcher.remember(stored(table), object);
-                    describe(table);
+                    directories.add(table);
                     if (nextSequence - table.sequence() > Watermarks.STRAGGLERS) {
                         throw Failure.retryable("an upload took so long that a scan may not look for it");
                     }
@@ -313,23 +319,5 @@ final class Uploader {
         if (batch.equals(filling)) {
             filling = null;
         }
-    }
-
-    /** A directory only saves a later survey many requests, so one that fails is not sent again. */
-    private void describe(Table table) {
-        undescribed.add(table);
-        if (undescribed.size() < tuning.directoryObjects()) {
-            return;
-        }
-        undescribed.sort(Comparator.comparingLong(Table::sequence));
-        Keys.Directory directory = Keys.directory(
-                catalog.incarnation(),
-                undescribed.getFirst().sequence(),
-                undescribed.getLast().sequence());
-        loop.when(
-                context.bucket().put(directory.key(), Table.joinDirectory(undescribed)),
-                done -> catalog.add(directory),
-                failure -> {});
-        undescribed.clear();
     }
 }

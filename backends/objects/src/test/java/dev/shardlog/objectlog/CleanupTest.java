@@ -200,7 +200,7 @@ class CleanupTest {
         scene.registry.trim(laggard.segment());
         scene.pass(20_000);
         assertThat(scene.isClean()).isTrue();
-        assertThat(scene.bucket.keys("theirs/log/shared/")).hasSize(3);
+        assertThat(scene.bucket.keys("theirs/log/shared/")).as("three objects and their directory").hasSize(4);
     }
 
     @Test

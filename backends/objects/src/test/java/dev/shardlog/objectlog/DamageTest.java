@@ -104,6 +104,7 @@ class DamageTest {
 
     @Test
     void aRunThatIsSentAgainDoesNotShowThatNothingFollowsIt() {
+        scene.refuseDirectories();
         SimBucket.Rule never =
                 bucket.hold(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
         appender.append(1, 10_000); // Too large to be carried before its upload has failed.
@@ -122,15 +123,15 @@ class DamageTest {
 
     @Test
     void aLostLastObjectThatADirectoryNamesDoesNotShortenTheSegment() {
-        scene.write(4, appender);
-        scene.pass(100);
+        scene.write(3, appender); // Too few to fill a directory.
+        scene.pass(1500);
         scene.services.kill("log-0");
         bucket.lose(scene.shared().getLast());
 
-        assertThat(scene.sealAndFindTail(appender)).isEqualTo(4);
-        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).read(3, 4, 1000)))
-                .hasMessageContaining("lacks offset 3");
-        assertThat(scene.sealAndFindTail(appender)).isEqualTo(4);
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).read(2, 3, 1000)))
+                .hasMessageContaining("lacks offset 2");
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
     }
 
     @ParameterizedTest

@@ -38,6 +38,7 @@ class LateListingTest {
 
     @Test
     void aTakeoverFindsAnObjectThatLaterOnesWereListedBefore() {
+        scene.refuseDirectories();
         lag(FOR_GOOD);
         scene.write(1, appender);
         lag(Duration.ZERO);

@@ -58,6 +58,11 @@ final class Scene {
         return call.verb() == Verb.PUT && call.key().contains("/o-");
     }
 
+    /** Leaves each object as the only record of what it holds. */
+    void refuseDirectories() {
+        bucket.refuse(call -> call.verb() == Verb.PUT && call.key().contains("/d-"));
+    }
+
     TestAppender open(int shard) {
         return open(new SegmentId(shard, 1, 0));
     }
