@@ -47,7 +47,9 @@ final class DirectoryWriter {
     private void flush() {
         tables.sort(Comparator.comparingLong(Table::sequence));
         Keys.Directory directory = Keys.directory(
-                catalog.incarnation(), tables.getFirst().sequence(), tables.getLast().sequence());
+                catalog.incarnation(),
+                tables.getFirst().sequence(),
+                tables.getLast().sequence());
         loop.when(
                 context.bucket().put(directory.key(), Table.joinDirectory(tables)),
                 done -> catalog.add(directory),

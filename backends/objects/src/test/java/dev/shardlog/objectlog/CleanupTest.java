@@ -200,7 +200,9 @@ class CleanupTest {
         scene.registry.trim(laggard.segment());
         scene.pass(20_000);
         assertThat(scene.isClean()).isTrue();
-        assertThat(scene.bucket.keys("theirs/log/shared/")).as("three objects and their directory").hasSize(4);
+        assertThat(scene.bucket.keys("theirs/log/shared/"))
+                .as("three objects and their directory")
+                .hasSize(4);
     }
 
     @Test

@@ -209,6 +209,6 @@ public final class CheckedBucket implements Bucket {
         if (!fault.isEmpty()) {
             problems.add(Condition.BUCKET_PROBLEM + fault);
         }
-        presence.report(new Condition(condition.waitingFor(), condition.figures(), problems));
+        presence.report(condition.with(condition.figures(), problems));
     }
 }
