@@ -15,6 +15,9 @@ public record Impose(Latency put, Latency get, Latency list, double extraMsPerMi
     /** Only the time that the work really takes. */
     public static final Impose LOCAL = new Impose(Latency.NONE, Latency.NONE, Latency.NONE, 0, Trouble.NONE);
 
+    /** The profile of a store that {@code bench} starts, and then sends the scenario's own latencies. */
+    public static final String SET_BY_SCENARIO = "scenario";
+
     public static final Impose S3 =
             new Impose(new Latency(80, 250), new Latency(25, 120), new Latency(40, 200), 10, Trouble.NONE);
 
@@ -60,7 +63,7 @@ public record Impose(Latency put, Latency get, Latency list, double extraMsPerMi
     /** The profile that {@code --object-latency} names. */
     public static Impose named(String profile) {
         return switch (profile) {
-            case "local" -> LOCAL;
+            case "local", SET_BY_SCENARIO -> LOCAL;
             case "s3" -> S3;
             default -> throw Failure.invalid("the object latency is 'local' or 's3', not '" + profile + "'");
         };

@@ -92,6 +92,7 @@ final class Inventory {
     private long horizon;
     private boolean changed;
     private int checks;
+    private long damageFound;
 
     /** Only the janitor's thread touches it, once loading has ended. */
     private int rootChecksum;
@@ -128,6 +129,7 @@ final class Inventory {
     void load(Set<String> sheetNames, Consumer<Item> listed, Consumer<Line> hinted) throws IOException {
         Found<Root> found = InventoryFiles.readRoot(disk);
         if (found == null) {
+            damageFound++;
             LOG.warn("the root of the inventory is damaged or missing");
         } else {
             Root root = found.contents();
@@ -152,6 +154,7 @@ final class Inventory {
     private void loadSheet(Reference reference, boolean exists, Consumer<Item> listed) throws IOException {
         Found<List<Line>> found = exists ? InventoryFiles.readSheet(disk, reference.sheet()) : null;
         if (found == null || found.checksum() != reference.checksum()) {
+            damageFound++;
             LOG.warn("{} is damaged or missing", reference.sheet());
             coverage = coverage == Coverage.BLANK ? coverage : Coverage.PARTIAL;
             obsolete.add(reference.sheet());
@@ -162,6 +165,10 @@ final class Inventory {
         sheet.checksum = found.checksum();
         sheets.add(sheet);
         sheet.counting().forEach(listed);
+    }
+
+    long damageFound() {
+        return damageFound;
     }
 
     Coverage coverage() {
@@ -291,6 +298,7 @@ final class Inventory {
                     if (sound) {
                         return Done.now();
                     }
+                    damageFound++;
                     LOG.warn("a file of the inventory is damaged, and is written again");
                     changed = true;
                     return recordChanges();

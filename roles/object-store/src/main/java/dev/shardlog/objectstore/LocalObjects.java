@@ -58,6 +58,7 @@ final class LocalObjects {
     private final Strays strays = new Strays();
     private final List<HeldFile> dropped = new ArrayList<>();
     private long newestVersion;
+    private long damageFound;
 
     /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
     LocalObjects(Loop loop, Disk disk, StoreTuning tuning) throws IOException {
@@ -92,6 +93,7 @@ final class LocalObjects {
             } else {
                 LOG.warn("{} is damaged beyond telling what it held", name);
                 strays.add(name);
+                damageFound++;
             }
         }
     }
@@ -136,6 +138,11 @@ final class LocalObjects {
 
     long newestVersion() {
         return Math.max(newestVersion, inventory.horizon());
+    }
+
+    /** The files that were found damaged or missing since the start. */
+    long damageFound() {
+        return damageFound + inventory.damageFound();
     }
 
     int size() {
@@ -252,6 +259,7 @@ final class LocalObjects {
                     }
                     if (copy.equals(copies.get(key))) {
                         if (damaged.add(key)) {
+                            damageFound++;
                             LOG.warn("the copy of '{}' in {} is damaged", key, held.name());
                         }
                         if (finding.isGone()) {
@@ -334,6 +342,9 @@ final class LocalObjects {
 
     private void index(Inventory.Item item, boolean hasFile) {
         KeyVersion entry = item.line.entry();
+        if (!hasFile && !item.line.file().isEmpty()) {
+            damageFound++;
+        }
         put(new Copy(entry, hasFile ? new HeldFile(item.line.file(), List.of(entry)) : null, item));
     }
 

@@ -28,8 +28,10 @@ public final class ObjectStore {
      * @param nodes the binary addresses of all its processes, in an order that is the same everywhere and for life
      * @param self this process's place in that list
      * @param imposed how it treats clients until it is sent another {@link Impose}
+     * @param takesImpose whether it obeys one, which only a store for tests should
      */
-    public record Config(List<Address> nodes, int self, String bucket, BucketConfig.Keys keys, Impose imposed) {
+    public record Config(
+            List<Address> nodes, int self, String bucket, BucketConfig.Keys keys, Impose imposed, boolean takesImpose) {
         public Config {
             if (self < 0 || self >= nodes.size() || nodes.stream().distinct().count() < nodes.size()) {
                 throw Failure.invalid("an object store must be one of its distinct nodes " + nodes);
@@ -47,7 +49,12 @@ public final class ObjectStore {
         node = new StoreNode(loop, network, bulk, disk, config.nodes(), config.self(), tuning);
         imposer = new Imposer(loop, config.imposed());
         api = new S3Api(config.bucket(), new Signatures(config.keys()), imposer, node.quorums(), tuning.pageEntries());
-        network.serve(Impose.class, imposer::set);
+        network.serve(Impose.class, impose -> {
+            if (!config.takesImpose()) {
+                throw new Failure(Failure.Kind.FORBIDDEN, "this object store does not have 'allow_faults'");
+            }
+            return imposer.set(impose);
+        });
     }
 
     /**
@@ -67,6 +74,7 @@ public final class ObjectStore {
         figures.put(Condition.STORED_BYTES, node.local().space().logBytes());
         figures.put(Condition.FREE_BYTES, node.local().space().usableBytes());
         figures.put("snapshot_bytes", node.local().space().otherBytes());
+        figures.put("damaged_files_found", node.local().damageFound());
         for (Imposer.Operation operation : Imposer.Operation.values()) {
             figures.put(operation.figure(), imposer.count(operation));
         }

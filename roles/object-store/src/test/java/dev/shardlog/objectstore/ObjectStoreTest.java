@@ -3,6 +3,7 @@ package dev.shardlog.objectstore;
 import static dev.shardlog.objectstore.BucketContract.bytes;
 import static dev.shardlog.objectstore.BucketContract.failureOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.Impose;
@@ -85,6 +86,16 @@ class ObjectStoreTest {
         assertThat(client.get("a")).isEmpty();
         client.await(bucket -> bucket.put("a", bytes(10)));
         assertThat(store.total("object_puts")).isEqualTo(3);
+    }
+
+    @Test
+    void aStoreWithoutAllowFaultsRefusesToBeImposedOn() throws Exception {
+        store.allowsFaults = false;
+        store.stop(0);
+        store.start(0);
+        assertThatThrownBy(() -> store.impose(Impose.LOCAL.with(new Trouble(1, 1, 0, 0, 0, 0))))
+                .hasMessageContaining("allow_faults");
+        client.insist(bucket -> bucket.put("a", bytes(10)));
     }
 
     @Test

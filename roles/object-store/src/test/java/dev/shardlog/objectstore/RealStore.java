@@ -32,6 +32,9 @@ final class RealStore implements AutoCloseable {
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final Running[] nodes;
 
+    /** For the nodes that start from now on. */
+    boolean allowsFaults = true;
+
     RealStore(Path folder, int count) throws Exception {
         this.folder = folder;
         nodes = new Running[count];
@@ -64,7 +67,7 @@ final class RealStore implements AutoCloseable {
         EventLoop loop = new EventLoop("store-" + node, fatal::add);
         SocketNetwork network = new SocketNetwork(loop, Credentials.node("cluster", "secret", "token"));
         FolderDisk disk = new FolderDisk(folderOf(node));
-        ObjectStore.Config config = new ObjectStore.Config(addresses, node, "logs", KEYS, Impose.LOCAL);
+        ObjectStore.Config config = new ObjectStore.Config(addresses, node, "logs", KEYS, Impose.LOCAL, allowsFaults);
         ObjectStore store = loop.call(() -> new ObjectStore(loop, network, network, disk, config, StoreTuning.DEFAULT));
         network.listen(addresses.get(node));
         new HttpServer(

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.testkit.SimDisk;
@@ -44,13 +45,20 @@ class RestartTest {
 
     @Test
     void aDamagedSheetIsReplacedAndAVanishedFileIsNotClaimed() throws IOException {
-        String damaged = sheets().getFirst();
+        String vanished = store.objectFiles(0).getLast();
+        String damaged = sheets().stream()
+                .filter(sheet -> !new String(disk.peek(sheet), ISO_8859_1).contains(vanished))
+                .findFirst()
+                .orElseThrow();
         disk.flipBit(damaged, 60);
-        disk.delete(store.objectFiles(0).getLast());
+        disk.delete(vanished);
         store.restart(0, disk);
-        assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size() - 1);
-        store.settle();
         assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size());
+        assertThat(store.nodes[0].local().damaged()).containsExactly(KEYS.getLast());
+        assertThat(store.nodes[0].local().hasObjectFile(KEYS.getLast())).isFalse();
+
+        store.settle();
+        assertThat(store.objectFiles(0)).hasSameSizeAs(KEYS);
         assertThat(sheets()).doesNotContain(damaged).hasSizeGreaterThanOrEqualTo(3);
     }
 

@@ -97,6 +97,8 @@ class StorageFaultsTest {
         }
         store.powerCycle();
         expectMended("a", "b");
+        assertThat(Arrays.stream(store.nodes).map(node -> node.local().damageFound()))
+                .containsExactly(1L, 1L, 0L);
     }
 
     @Test
@@ -139,7 +141,7 @@ class StorageFaultsTest {
         }
     }
 
-    /** Offset 20 is in the header. The first two of the others are chunks apart, sectors apart, and bytes apart. */
+    /** Offset 20 is in the header. The first three pairs are chunks, sectors and one byte apart. */
     @ParameterizedTest
     @CsvSource({"10000,150000", "10000,20000", "10000,10001", "20,10000", "20,30"})
     void anObjectIsPiecedTogetherFromTwoDamagedCopies(int one, int other) {

@@ -5,6 +5,7 @@ import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.timeline.Faults;
+import dev.shardlog.bucket.Impose;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Trust;
@@ -62,6 +63,7 @@ public final class Site implements AutoCloseable {
     public static Site start(Scenario scenario, @Nullable Path dir, @Nullable Integer port, boolean randomFaults)
             throws IOException, InterruptedException {
         ClusterOptions options = optionsOf(scenario)
+                .with(scenario.objectStore() == null ? Map.of() : Map.of("object_latency", Impose.SET_BY_SCENARIO))
                 .with(Map.of(
                         "reserve_memory",
                         scenario.cluster()

@@ -249,7 +249,7 @@ public final class BenchNode {
                     ++version, impairments.values().stream().reduce(Impairment.NONE, Impairment::and), fragile);
             Calls.insist(() -> askAlive(impair));
         }
-        if (role() == Role.OBJECT_STORE) {
+        if (role() == Role.OBJECT_STORE && config.takesImpose()) {
             Impose now = imposed.with(brownouts.values().stream()
                     .reduce(imposed.trouble(), BenchNode::worsened, (first, second) -> second));
             Calls.insist(() -> askAlive(now));

@@ -48,9 +48,9 @@ public final class Faults {
     /** Whether an event needs the nodes' cooperation, and not only signals and folders. */
     public static boolean needsHelp(Event event) {
         return switch (event) {
-            case Event.Partition _, Event.HoldSeal _, Event.ClockSkew _ -> true;
+            case Event.Partition _, Event.HoldSeal _, Event.ClockSkew _, Event.Brownout _ -> true;
             case Event.Kill kill -> kill.loseUnsynced();
-            case Event.Switch _, Event.Pause _, Event.SaveDisk _, Event.Brownout _ -> false;
+            case Event.Switch _, Event.Pause _, Event.SaveDisk _ -> false;
         };
     }
 

@@ -131,6 +131,11 @@ public record NodeConfig(
         return Credentials.node(cluster, known.secret(), known.token()).over(tls == null ? Tls.OFF : tls.load(file));
     }
 
+    /** Whether an object store obeys an {@link Impose} that is sent to it. */
+    public boolean takesImpose() {
+        return allowFaults || Impose.SET_BY_SCENARIO.equals(objectLatency);
+    }
+
     /** Where others reach the binary protocol. */
     public Address address() {
         return new Address(host, port);

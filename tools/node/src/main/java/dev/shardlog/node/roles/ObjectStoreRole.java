@@ -32,7 +32,8 @@ final class ObjectStoreRole {
                 stores.headMap(config.name()).size(),
                 config.bucket().name(),
                 keys,
-                Impose.named(requireNonNullElse(config.objectLatency(), "local")));
+                Impose.named(requireNonNullElse(config.objectLatency(), "local")),
+                config.takesImpose());
         ObjectStore store = host.build(() -> new ObjectStore(
                 host.loop(), host.network(), host.newNetwork(), node.disk(), settings, StoreTuning.DEFAULT));
         HttpServer server = new HttpServer(
