@@ -24,6 +24,7 @@ import java.util.TreeMap;
 public sealed interface Command
         permits Command.Create,
                 Command.Signed,
+                Command.Noted,
                 Command.Put,
                 MemberCommand,
                 OrderCommand,
@@ -65,6 +66,16 @@ public sealed interface Command
         public void applyTo(Draft draft) {
             draft.signature = this;
             command.applyTo(draft);
+        }
+    }
+
+    /** A command with its line for the history, where it cannot word that itself. It belongs inside a {@link Signed}. */
+    @WireName("Noted")
+    record Noted(String what, Command command) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            command.applyTo(draft);
+            draft.note(0, what);
         }
     }
 

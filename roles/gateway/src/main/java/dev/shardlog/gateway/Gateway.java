@@ -111,7 +111,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(MONITOR, "GET /_cluster/status", nodes::status);
         routes.add(OPERATE, "POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
 
-        TokenEndpoints named = new TokenEndpoints(metadata, surveyor);
+        TokenEndpoints named = new TokenEndpoints(operators, surveyor);
         routes.add(OPERATE, "GET /_tokens", named::list);
         routes.addWithBody(OPERATE, "PUT /_tokens/{name}", named::create);
         routes.add(OPERATE, "DELETE /_tokens/{name}", named::revoke);

@@ -2,9 +2,9 @@ package dev.shardlog.gateway;
 
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.gateway.TokenBook.Entry;
+import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Creates, lists and revokes named tokens. Only the answer to its creation ever holds a token's secret. */
 final class TokenEndpoints {
@@ -26,12 +27,12 @@ final class TokenEndpoints {
 
     private static final int SECRET_BYTES = 24;
 
-    private final Metadata metadata;
+    private final Operators operators;
     private final Surveyor surveyor;
     private final SecureRandom random = new SecureRandom();
 
-    TokenEndpoints(Metadata metadata, Surveyor surveyor) {
-        this.metadata = metadata;
+    TokenEndpoints(Operators operators, Surveyor surveyor) {
+        this.operators = operators;
         this.surveyor = surveyor;
     }
 
@@ -69,7 +70,13 @@ final class TokenEndpoints {
             if (state.values().containsKey(key)) {
                 throw Failure.conflict("there is a token '" + name + "' already");
             }
-            return metadata.commit(new Command.Put(Map.of(key, 0L), Map.of(key, Wire.encode(entry)), List.of()))
+            return operators
+                    .commit(
+                            call,
+                            new Command.Noted(
+                                    "created the token " + name + " for "
+                                            + rights.stream().map(Right::label).collect(Collectors.joining(", ")),
+                                    new Command.Put(Map.of(key, 0L), Map.of(key, Wire.encode(entry)), List.of())))
                     .thenApply(after -> {
                         Stored stored = after.values().get(key);
                         if (stored == null || !Entry.of(stored).hasSecret(secret)) {
@@ -89,7 +96,11 @@ final class TokenEndpoints {
                     if (stored == null) {
                         throw new Failure(Failure.Kind.NOT_FOUND, "there is no token '" + name + "'");
                     }
-                    return metadata.commit(new Command.Put(Map.of(key, stored.version()), Map.of(), List.of(key)));
+                    return operators.commit(
+                            call,
+                            new Command.Noted(
+                                    "revoked the token " + name,
+                                    new Command.Put(Map.of(key, stored.version()), Map.of(), List.of(key))));
                 })
                 .thenApply(state -> Replies.acknowledged());
     }

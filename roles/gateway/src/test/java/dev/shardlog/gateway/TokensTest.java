@@ -73,6 +73,12 @@ class TokensTest {
         String second = create("shop", Right.READ);
         assertThat(status(first, "GET /", "")).isEqualTo(401);
         assertThat(status(second, "GET /", "")).isEqualTo(200);
+        assertThat(await(served.api.history()).history())
+                .extracting(event -> event.by() + " " + event.what())
+                .containsExactly(
+                        "cluster created the token shop for read",
+                        "cluster revoked the token shop",
+                        "cluster created the token shop for read");
     }
 
     @Test
