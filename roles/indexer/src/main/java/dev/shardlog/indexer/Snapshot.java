@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * at least as much of every shard.
  *
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
- * @param damaged whether a download or a scrub found an object lost or wrong, so that the next upload must be a whole one
+ * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one
  */
 record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);

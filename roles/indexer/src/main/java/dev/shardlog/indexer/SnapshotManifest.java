@@ -31,16 +31,7 @@ record SnapshotManifest(List<Entry> files) {
             return packKey(upload, (offset + at) / packBytes);
         }
 
-        /** The keys of the packs that hold the file, and how long each must be for that. */
-        Map<String, Long> leastPackSizes() {
-            Map<String, Long> sizes = new HashMap<>();
-            long end = offset + file.length();
-            for (long pack = offset / packBytes; pack * packBytes < end; pack++) {
-                sizes.put(packKey(upload, pack), Math.min(packBytes, end - pack * packBytes));
-            }
-            return sizes;
         }
-    }
 
     static String packKey(String upload, long number) {
         return upload + "/" + number;
@@ -48,8 +39,13 @@ record SnapshotManifest(List<Entry> files) {
 
     Set<String> packKeys() {
         Set<String> keys = new HashSet<>();
-        files.forEach(entry -> keys.addAll(entry.leastPackSizes().keySet()));
-        return keys;
+        for (Entry entry : files) {
+            for (long at = 0; at < entry.file().length(); at += entry.packBytes()) {
+                keys.add(entry.packAt(at));
+            }
+            keys.add(entry.packAt(entry.file().length() - 1));
+        }
+return keys;
     }
 
     byte[] encode() {

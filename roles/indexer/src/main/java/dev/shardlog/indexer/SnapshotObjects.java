@@ -1,5 +1,11 @@
 package dev.shardlog.indexer;
 
+import java.util.Set;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
@@ -15,6 +21,7 @@ import java.util.stream.Collectors;
 final class SnapshotObjects {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(400);
     private static final int ATTEMPTS = 5;
+private static final int READS_AT_ONCE = 8;
 
     private final Loop loop;
     private final Bucket bucket;
@@ -30,17 +37,31 @@ final class SnapshotObjects {
         return get(snapshot.manifest()).thenApply(SnapshotManifest::decode);
     }
 
-    /** A store that checks its objects answers with an error for a damaged one, every time, while it lists as usual. */
     CompletableFuture<byte[]> get(String key) {
+        return read(key, () -> bucket.get(key));
+    }
+
+    /** Reads a byte of each, since a listing may be late. */
+    CompletableFuture<Done> requireAll(Set<String> keys) {
+        CompletableFuture<Done> all = Done.now();
+        for (List<String> some : keys.stream().sorted().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList()) {
+            all = all.thenCompose(before -> Futures.all(some.stream().map(key -> read(key, () -> bucket.get(key, 0, 1))).toList()))
+                    .thenApply(found -> Done.DONE);
+        }
+        return all;
+    }
+
+    /** A store that checks its objects answers with an error for a damaged one, every time, while it lists as usual. */
+    private CompletableFuture<byte[]> read(String key, Supplier<CompletableFuture<Optional<byte[]>>> get) {
         AtomicInteger attempts = new AtomicInteger();
-        return loop.retry(RETRY_PAUSE, () -> attempts.incrementAndGet() < ATTEMPTS, () -> bucket.get(key))
+        return loop.retry(RETRY_PAUSE, () -> attempts.incrementAndGet() < ATTEMPTS, get)
                 .exceptionallyCompose(error -> {
                     Failure failure = Failure.of(error);
                     if (!failure.isTransient() || failure.kind() == Failure.Kind.OVERLOADED) {
                         throw failure;
                     }
                     return bucket.listAll(key, "")
-                            .thenCompose(answering -> bucket.get(key).exceptionally(again -> {
+                            .thenCompose(answering -> get.get().exceptionally(again -> {
                                 throw Snapshot.unusable("the store cannot read " + key + ": "
                                         + Failure.of(again).getMessage());
                             }));
@@ -52,18 +73,4 @@ final class SnapshotObjects {
         return bucket.listAll(prefix, "");
     }
 
-    /** Those of the files whose every byte lies in an object that the store lists now. */
-    CompletableFuture<SnapshotManifest> stillStored(SnapshotManifest manifest) {
-        if (manifest.files().isEmpty()) {
-            return CompletableFuture.completedFuture(manifest);
-        }
-        return list().thenApply(items -> {
-            Map<String, Long> sizes =
-                    items.stream().collect(Collectors.toMap(Bucket.Item::key, Bucket.Item::size, Math::min));
-            return new SnapshotManifest(manifest.files().stream()
-                    .filter(entry -> entry.leastPackSizes().entrySet().stream()
-                            .allMatch(pack -> sizes.getOrDefault(pack.getKey(), 0L) >= pack.getValue()))
-                    .toList());
-        });
-    }
 }

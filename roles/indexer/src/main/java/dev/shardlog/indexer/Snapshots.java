@@ -157,6 +157,7 @@ final class Snapshots {
     private void upload(Replica replica) {
         uploading = true;
         long replaces = version;
+Snapshot base = current;
 
         String name = Snapshot.uploadsAfter(partition, replaces)
                 + "-%016x".formatted(loop.random().nextLong());
@@ -169,16 +170,21 @@ final class Snapshots {
                                                 replaces)
                                         .whenComplete((state, error) -> replica.unpin(pin)))),
                 state -> finish(null),
-                this::finish);
+                failure -> {
+                    if (base != null && failure.kind() == Failure.Kind.GONE) {
+                        base.markDamaged(around, partition, failure.getMessage());
+                    }
+                    finish(failure);
+                });
     }
 
-    /** The files that need no upload. An object that has been lost must not be inherited for ever. */
+    /** The files that need no upload. */
     private CompletableFuture<SnapshotManifest> reusable() {
         SnapshotManifest none = new SnapshotManifest(List.of());
         if (current == null || current.damaged()) {
             return completedFuture(none);
         }
-        return objects.manifestOf(current).thenCompose(objects::stillStored).exceptionally(error -> {
+        return objects.manifestOf(current).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (failure.kind() != Failure.Kind.GONE) {
                 throw failure;

@@ -104,20 +104,15 @@ final class Upload {
                 .thenCompose(sent -> sendFrom(number + 1));
     }
 
-    /** An upload can take long, so the objects that it reuses are looked for again at its end. */
+    /** Cleanup will trust this snapshot, so the older objects that it needs must still be there at its end. */
     private CompletableFuture<Done> checkInherited() {
         SnapshotManifest inherited = new SnapshotManifest(manifest.files().stream()
                 .filter(entry -> !entry.upload().equals(name))
                 .toList());
-        return objects.stillStored(inherited).thenApply(stored -> {
-            if (!stored.equals(inherited)) {
-                throw Failure.retryable("objects that it reuses have been deleted meanwhile");
-            }
-            return Done.DONE;
-        });
-    }
+        return objects.requireAll(inherited.packKeys());
+}
 
-    private byte[] fill(byte[] pack) throws IOException {
+private byte[] fill(byte[] pack) throws IOException {
         Directory folder = replica.store().folder();
         for (int filled = 0; filled < pack.length; ) {
             IndexFiles.Identity file = unsent.getFirst();
