@@ -38,9 +38,17 @@ public final class IndexerMessages {
      */
     public record Target(int partition, long[] floors) {}
 
+    /**
+     * What a search may cost in memory, as the heap counts it.
+     *
+     * @param requestBytes about what the search itself takes, while it waits
+     * @param answerBytes the most that the caller has room for
+     */
+    public record Sizes(long requestBytes, long answerBytes) {}
+
     /** Counts the terms of a search. {@code evenIfLagging} is as in {@link SearchPartitions}. */
     @WireName("indexer.survey-partitions")
-    public record SurveyPartitions(List<Target> targets, Search search, boolean evenIfLagging)
+    public record SurveyPartitions(List<Target> targets, Search search, Sizes sizes, boolean evenIfLagging)
             implements Request<Statistics> {}
 
     /**
@@ -49,10 +57,11 @@ public final class IndexerMessages {
      */
     @WireName("indexer.search-partitions")
     public record SearchPartitions(
-            List<Target> targets, Search search, @Nullable Statistics statistics, boolean evenIfLagging)
+            List<Target> targets, Search search, @Nullable Statistics statistics, Sizes sizes, boolean evenIfLagging)
             implements Request<Parts> {}
 
-    public record Parts(List<Part> parts) {}
+    /** @param bytes about what they take on the heap */
+    public record Parts(List<Part> parts, long bytes) {}
 
     /**
      * What was found in one index.

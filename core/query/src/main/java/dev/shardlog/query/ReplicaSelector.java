@@ -134,7 +134,7 @@ final class ReplicaSelector {
                 return;
             }
             long sentNs = loop.nowNs();
-            loop.when(call(indexer, question.ask(again)), answer -> won(indexer, sentNs, answer), failure -> {
+            loop.when(send(indexer, again), answer -> won(indexer, sentNs, answer), failure -> {
                 if (!failure.isTransient()) {
                     stopTimers();
                     result.completeExceptionally(failure);
@@ -148,6 +148,15 @@ final class ReplicaSelector {
                     retryLater();
                 }
             });
+        }
+
+        /** It may run in a timer, where a bug would stop the node. That fails only this request. */
+        private CompletableFuture<R> send(String indexer, boolean again) {
+            return CompletableFuture.completedFuture(again)
+                    .thenCompose(repeated -> call(indexer, question.ask(repeated)))
+                    .exceptionally(error -> {
+                        throw Bugs.contain("asking " + indexer, error);
+                    });
         }
 
         /**

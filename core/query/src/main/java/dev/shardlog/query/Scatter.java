@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,19 @@ import org.jspecify.annotations.Nullable;
 final class Scatter {
     /** The partitions that have the same replicas. */
     private record Group(List<String> replicas, List<IndexerMessages.Target> targets) {}
+
+    /**
+     * Whom a search is for.
+     *
+     * @param preference searches with the same one go to the same replicas while those answer; empty for any
+     * @param memory counts each answer as it arrives
+     */
+    record Caller(String preference, SearchMemory.Reservation memory, long requestBytes) {}
+
+    private static final long MOST_ANSWER_BYTES = 64 << 20;
+
+    /** Room for a few of the largest documents, however many indexers answer. */
+    private static final long LEAST_ANSWER_BYTES = 4 << 20;
 
     private final ReplicaSelector replicas;
     private List<Group> groups = List.of();
@@ -40,36 +54,49 @@ final class Scatter {
         return ask(
                 groups(state),
                 "",
-                (targets, again) ->
-                        new IndexerMessages.SearchPartitions(targets, Search.counting(List.of()), null, again));
+                (targets, again) -> new IndexerMessages.SearchPartitions(
+                        targets, Search.counting(List.of()), null, new IndexerMessages.Sizes(0, 0), again),
+                parts -> {});
     }
 
-    /**
-     * Takes a round to learn the statistics, if the search needs them and no one indexer has them all.
-     *
-     * @param preference searches with the same one go to the same replicas while those answer; empty for any
-     */
-    CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, String preference) {
+    /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */
+    CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, Caller caller) {
         List<Group> all = groups(state);
+        IndexerMessages.Sizes sizes = new IndexerMessages.Sizes(caller.requestBytes(), answerBytes(caller, all.size()));
         CompletableFuture<@Nullable Statistics> statistics = search.needsStatistics() && all.size() > 1
-                ? ask(all, preference, (targets, again) -> new IndexerMessages.SurveyPartitions(targets, search, again))
+                ? this.<Statistics>ask(
+                                all,
+                                caller.preference(),
+                                (targets, again) -> new IndexerMessages.SurveyPartitions(targets, search, sizes, again),
+                                part -> caller.memory().add(part.bytes()))
                         .thenApply(Statistics::sum)
                 : completedFuture(null);
         return statistics.thenCompose(known -> {
             Search brief = search.withTop(Ranking.share(search.top(), all.size()));
-
-            Function<Search, BiFunction<List<IndexerMessages.Target>, Boolean, Request<IndexerMessages.Parts>>>
-                    question = asked ->
-                            (targets, again) -> new IndexerMessages.SearchPartitions(targets, asked, known, again);
-            return ask(all, preference, question.apply(brief))
+            BiFunction<List<Group>, Search, CompletableFuture<List<IndexerMessages.Parts>>> round =
+                    (asked, wanted) -> ask(
+                            asked,
+                            caller.preference(),
+                            (targets, again) ->
+                                    new IndexerMessages.SearchPartitions(targets, wanted, known, sizes, again),
+                            parts -> caller.memory().add(parts.bytes()));
+            return round.apply(all, brief)
                     .thenCompose(first -> complete(
                             search,
                             brief.top(),
                             first,
                             new BitSet(),
-                            nth -> ask(List.of(all.get(nth)), preference, question.apply(search))
-                                    .thenApply(List::getFirst)));
+                            nth -> round.apply(List.of(all.get(nth)), search).thenApply(List::getFirst)));
         });
+    }
+
+    /**
+     * An answer is counted only once it has arrived, so each indexer is told how large it may be. Half of the memory is for
+     * the reply, and a group may have half as much again as its even share of the rest.
+     */
+    private static long answerBytes(Caller caller, int groups) {
+        long all = caller.memory().limit() / 2;
+        return Math.min(Math.min(all, MOST_ANSWER_BYTES), Math.max(LEAST_ANSWER_BYTES, all / groups * 3 / 2));
     }
 
     /**
@@ -108,14 +135,18 @@ final class Scatter {
     private <R> CompletableFuture<List<R>> ask(
             List<Group> asked,
             String preference,
-            BiFunction<List<IndexerMessages.Target>, Boolean, Request<R>> question) {
+            BiFunction<List<IndexerMessages.Target>, Boolean, Request<R>> question,
+            Consumer<R> count) {
         List<CompletableFuture<R>> answers = new ArrayList<>();
         for (Group group : asked) {
             ReplicaSelector.Question<R> asking = again -> question.apply(group.targets(), again);
-            answers.add(
-                    preference.isEmpty()
-                            ? replicas.any(group.replicas(), asking)
-                            : replicas.any(group.replicas(), preference.hashCode(), asking));
+            CompletableFuture<R> answer = preference.isEmpty()
+                    ? replicas.any(group.replicas(), asking)
+                    : replicas.any(group.replicas(), preference.hashCode(), asking);
+            answers.add(answer.thenApply(arrived -> {
+                count.accept(arrived);
+                return arrived;
+            }));
         }
         return Futures.all(answers);
     }

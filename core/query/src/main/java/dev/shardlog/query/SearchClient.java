@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -30,10 +31,24 @@ public final class SearchClient {
             Network network,
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+        this(
+                loop,
+                network,
+                metadata,
+                tails,
+                new SearchMemory(SearchMemory.shareOf(Runtime.getRuntime().maxMemory())));
+    }
+
+    public SearchClient(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails,
+            SearchMemory memory) {
         this.access = new Access(loop, metadata, tails);
         this.indexers = new ReplicaSelector(loop, network, metadata);
         this.scatter = new Scatter(loop, network, metadata);
-        this.searching = new Searching(access, scatter);
+        this.searching = new Searching(access, scatter, memory);
         this.documents = new DocumentClient(access, network);
     }
 

@@ -1,7 +1,5 @@
 package dev.shardlog.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
@@ -12,6 +10,7 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.QueryParser;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SortOrder;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
@@ -20,7 +19,6 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.util.RawValue;
 
 /**
  * A parsed {@code _search}, which also merges the indexers' answers into its reply.
@@ -33,8 +31,9 @@ record SearchRequest(
 
     private static final int MAX_WINDOW = 10_000;
     private static final int DEFAULT_COUNT_UP_TO = 10_000;
+    private static final long CLAUSE_BYTES = 256;
 
-    static SearchRequest parse(List<Mapping> mappings, JsonNode json) {
+    static SearchRequest parse(List<Mapping> mappings, JsonNode json, SearchMemory.Reservation memory) {
         Json.allow(
                 "search",
                 json,
@@ -64,7 +63,7 @@ record SearchRequest(
         AggregationParser parser = new AggregationParser(mappings);
         List<Aggregation> aggregations = parser.parseWithin(json, 0);
         Search search = new Search(
-                scopes(mappings, json, parser.filters()),
+                scopes(mappings, json, parser.filters(), memory),
                 sort,
                 json.has("search_after") ? after(sort, json.get("search_after"), from) : List.of(),
                 size == 0 ? 0 : from + size,
@@ -82,20 +81,24 @@ record SearchRequest(
                 Json.flag(json, "seq_no_primary_term", false));
     }
 
-    static Search parseCount(List<Mapping> mappings, JsonNode json) {
+    static Search parseCount(List<Mapping> mappings, JsonNode json, SearchMemory.Reservation memory) {
         Json.allow("count", json, "query");
-        return Search.counting(scopes(mappings, json, List.of()));
+        return Search.counting(scopes(mappings, json, List.of(), memory));
     }
 
-    private static List<Search.Scope> scopes(List<Mapping> mappings, JsonNode json, List<JsonNode> filters) {
+    private static List<Search.Scope> scopes(
+            List<Mapping> mappings, JsonNode json, List<JsonNode> filters, SearchMemory.Reservation memory) {
         return mappings.stream()
                 .map(mapping -> {
                     QueryParser parser = new QueryParser(mapping);
-                    return new Search.Scope(
+                    Search.Scope scope = new Search.Scope(
                             mapping.index(),
                             json.has("query") ? parser.parse(json.get("query")) : new Query.All(),
                             json.has("post_filter") ? parser.parse(json.get("post_filter")) : null,
                             filters.stream().map(parser::parse).toList());
+                    // A pattern of fields makes many clauses of a few bytes.
+                    memory.add(CLAUSE_BYTES * parser.clauses());
+                    return scope;
                 })
                 .toList();
     }
@@ -115,7 +118,7 @@ record SearchRequest(
     }
 
     /** The {@code hits} of the reply. */
-    ObjectNode hits(List<IndexerMessages.Part> parts) {
+    ObjectNode hits(List<IndexerMessages.Part> parts, SearchReply reply) {
         ObjectNode hits = Json.object();
         if (withTotal) {
             boolean exact = total(parts) <= search.countUpTo() && parts.stream().allMatch(IndexerMessages.Part::exact);
@@ -133,11 +136,12 @@ record SearchRequest(
         best.stream()
                 .skip(from)
                 .forEach(ranked -> write(
-                        page.addObject().put("_index", names.get(ranked.part().scope())), ranked.hit()));
+                        page.addObject().put("_index", names.get(ranked.part().scope())), ranked.hit(), reply));
         return hits;
     }
 
-    private void write(ObjectNode json, IndexerMessages.Hit hit) {
+    private void write(ObjectNode json, IndexerMessages.Hit hit, SearchReply reply) {
+        reply.count(hit);
         Document document = hit.document();
         json.put("_id", document.id());
         if (withVersion) {
@@ -148,15 +152,11 @@ record SearchRequest(
         }
         json.put("_score", search.scored() ? Float.valueOf(hit.score()) : null);
         if (search.source() != null) {
-            putSource(json, document);
+            reply.putSource(json, document.source());
         }
         for (int level = 0; level < search.sort().size(); level++) {
             json.withArrayProperty("sort")
                     .add(search.sort().get(level).render(hit.sort().get(level)));
         }
-    }
-
-    static void putSource(ObjectNode json, Document document) {
-        json.putRawValue("_source", new RawValue(new String(document.source(), UTF_8)));
     }
 }

@@ -7,13 +7,13 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.AggregationMerger;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +31,16 @@ public final class Searching {
     record View(ClusterState state, boolean confirmed) {}
 
     /** A request, as parsed for these indexes, and what the indexers found for it. */
-    private record Found<T>(T request, List<IndexerMessages.Part> parts) {}
+    private record Found<T>(T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     /** A request that has been sent before its state was confirmed. */
     private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
 
-    private record Plan<T>(View view, T request, List<IndexerMessages.Part> parts) {}
+    private record Plan<T>(View view, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+
+    private interface Parser<T> {
+        T apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
+    }
 
     private record Answer(JsonReply reply, boolean last) {}
 
@@ -44,15 +48,22 @@ public final class Searching {
     private final Loop loop;
     private final Scatter scatter;
     private final Offload offload;
+    private final SearchMemory memory;
 
     /** Where refreshes follow each other closely, sending searches early would only send them twice. */
     private boolean guessesHold = true;
 
-    Searching(Access access, Scatter scatter) {
+    Searching(Access access, Scatter scatter, SearchMemory memory) {
+        this.memory = memory;
         this.access = access;
         this.loop = access.loop;
         this.scatter = scatter;
         this.offload = new Offload(loop);
+    }
+
+    /** What this node's searches and gets share. */
+    public SearchMemory memory() {
+        return memory;
     }
 
     /** @param indexes a list of names, aliases and patterns */
@@ -60,9 +71,10 @@ public final class Searching {
         return replanning(
                 PLANS,
                 () -> new Run<>(indexes, parameters, body, SearchRequest::parseCount, search -> search)
-                        .start()
-                        .thenApply(plan ->
-                                reply(Json.object().put("count", SearchRequest.total(plan.parts())), plan.view())));
+                        .answer(plan -> completedFuture(JsonReply.of(
+                                200,
+                                withShards(
+                                        Json.object().put("count", SearchRequest.total(plan.parts())), plan.view())))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
@@ -88,18 +100,19 @@ public final class Searching {
     private CompletableFuture<JsonReply> search(
             String indexes, SearchParameters parameters, byte[] body, long startNs) {
         Run<SearchRequest> run = new Run<>(indexes, parameters, body, SearchRequest::parse, SearchRequest::search);
-        return run.start().thenCompose(plan -> {
+        return run.answer(plan -> {
             Search search = plan.request().search();
             return word(plan, plan.parts(), parameters, startNs)
                     .thenCompose(first -> first.last()
                             ? completedFuture(first)
-                            : scatter.search(plan.view().state(), search.thoroughly(), parameters.preference())
+                            : scatter.search(plan.view().state(), search.thoroughly(), plan.caller())
                                     .thenCompose(parts -> word(plan, parts, parameters, startNs))
                                     .exceptionally(error -> {
                                         // If so many buckets pass a limit, the first answer stands, with its error
                                         // bounds.
                                         Failure failure = Failure.of(error);
-                                        if (failure.isTransient() || failure.kind() == Failure.Kind.GONE) {
+                                        if (failure.kind() != Failure.Kind.INVALID
+                                                && failure.kind() != Failure.Kind.TOO_LARGE) {
                                             throw failure;
                                         }
                                         return first;
@@ -114,15 +127,17 @@ public final class Searching {
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         return offload.run(workOf(search, parts), () -> {
             ObjectNode json = Json.object().put("took", took).put("timed_out", false);
-            json.set("hits", plan.request().hits(parts));
-            AggregationMerger merger = new AggregationMerger(parameters.typedKeys());
+            SearchReply reply = new SearchReply(plan.caller().memory());
+            json.set("hits", plan.request().hits(parts, reply));
+            AggregationMerger merger =
+                    new AggregationMerger(parameters.typedKeys(), plan.caller().memory());
             if (!search.aggregations().isEmpty()) {
                 merger.write(
                         json.putObject("aggregations"),
                         search.aggregations(),
                         parts.stream().map(IndexerMessages.Part::aggregations).toList());
             }
-            return new Answer(reply(json, plan.view()), !merger.isImprovable());
+            return new Answer(reply.write(withShards(json, plan.view())), !merger.isImprovable());
         });
     }
 
@@ -136,9 +151,9 @@ public final class Searching {
                 : Long.MAX_VALUE;
     }
 
-    private static JsonReply reply(ObjectNode json, View view) {
+    private static ObjectNode withShards(ObjectNode json, View view) {
         SearchClient.putShards(json, view.state()).put("skipped", 0);
-        return JsonReply.of(200, view.confirmed() ? json : json.put("unconfirmed", true));
+        return view.confirmed() ? json : json.put("unconfirmed", true);
     }
 
     /**
@@ -149,15 +164,11 @@ public final class Searching {
         private final String names;
         private final SearchParameters parameters;
         private final byte[] body;
-        private final BiFunction<List<Mapping>, JsonNode, T> parse;
+        private final Parser<T> parse;
         private final Function<T, Search> searchOf;
+        private SearchMemory.Reservation reserved = memory.reserve();
 
-        Run(
-                String names,
-                SearchParameters parameters,
-                byte[] body,
-                BiFunction<List<Mapping>, JsonNode, T> parse,
-                Function<T, Search> searchOf) {
+        Run(String names, SearchParameters parameters, byte[] body, Parser<T> parse, Function<T, Search> searchOf) {
             this.names = names;
             this.parameters = parameters;
             this.body = body;
@@ -165,7 +176,11 @@ public final class Searching {
             this.searchOf = searchOf;
         }
 
-        CompletableFuture<Plan<T>> start() {
+        CompletableFuture<JsonReply> answer(Function<Plan<T>, CompletableFuture<JsonReply>> word) {
+            return start().thenCompose(word).whenComplete((reply, error) -> reserved.close());
+        }
+
+        private CompletableFuture<Plan<T>> start() {
             return access.begin().thenCompose(known -> {
                 CompletableFuture<View> confirmed = access.view();
                 Guess<T> guess = guessesHold ? guess(known) : null;
@@ -176,7 +191,7 @@ public final class Searching {
                             guessesHold && guess != null && guess.indexes().equals(indexes)
                                     ? guess.found()
                                     : find(view.state(), indexes);
-                    return answer.thenApply(found -> new Plan<>(view, found.request(), found.parts()));
+                    return answer.thenApply(found -> new Plan<>(view, found.request(), found.caller(), found.parts()));
                 });
             });
         }
@@ -197,13 +212,23 @@ public final class Searching {
                         "a search may have " + SearchRequest.MAX_BYTES
                                 + " bytes, counted once for each of its indexes");
             }
+            // What a wrong guess still receives is dropped.
+            reserved.close();
+            reserved = memory.reserve();
+            SearchMemory.Reservation own = reserved;
             // A pattern is tried on every field.
             long work = indexes.stream()
                     .mapToLong(mapping -> body.length + 8L * mapping.fields().size())
                     .sum();
-            return offload.run(work, () -> parse.apply(indexes, parameters.over(Json.read(body))))
-                    .thenCompose(request -> scatter.search(state, searchOf.apply(request), parameters.preference())
-                            .thenApply(parts -> new Found<>(request, parts)));
+            return offload.run(work, () -> {
+                        own.add(SearchMemory.parsedBytes(body) * Math.max(1, indexes.size()));
+                        return parse.apply(indexes, parameters.over(Json.read(body)), own);
+                    })
+                    .thenCompose(request -> {
+                        Scatter.Caller caller = new Scatter.Caller(parameters.preference(), own, own.bytes());
+                        return scatter.search(state, searchOf.apply(request), caller)
+                                .thenApply(parts -> new Found<>(request, caller, parts));
+                    });
         }
     }
 }

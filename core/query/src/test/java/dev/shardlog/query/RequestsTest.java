@@ -13,6 +13,7 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.query.model.MinimumMatch;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.QueryParser;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
@@ -63,7 +64,8 @@ class RequestsTest {
             []                                                          | must be an object
             """)
     void aBadSearchIsRefusedByName(String request, String cause) {
-        assertThatThrownBy(() -> SearchRequest.parse(List.of(MAPPING), json(request)))
+        assertThatThrownBy(
+                        () -> SearchRequest.parse(List.of(MAPPING), json(request), new SearchMemory(1 << 30).reserve()))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining(cause);
     }
@@ -105,7 +107,9 @@ class RequestsTest {
             {"post_filter": {"fuzzy": {"t": "a"}}}                                                 | true
             """)
     void onlyScoredOrFuzzyTextTakesARoundForStatistics(String request, boolean needed) {
-        assertThat(SearchRequest.parse(List.of(MAPPING), json(request)).search().needsStatistics())
+        assertThat(SearchRequest.parse(List.of(MAPPING), json(request), new SearchMemory(1 << 30).reserve())
+                        .search()
+                        .needsStatistics())
                 .isEqualTo(needed);
     }
 

@@ -12,6 +12,7 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.Partition;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -67,18 +68,17 @@ public final class Indexer {
                 new Mappings(),
                 loop.worker("chores"));
         this.presence = presence;
-        this.searches = new Searches(new SearchWorkers(loop, tuning.searchLanes(), () -> behind));
+        this.searches = new Searches(
+                new SearchWorkers(loop, tuning.searchLanes(), () -> behind), new SearchMemory(tuning.searchBytes()));
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));
         network.serve(
                 IndexerMessages.SurveyPartitions.class,
-                survey -> searchable(survey.targets(), survey.evenIfLagging())
-                        .thenCompose(replicas -> searches.survey(replicas, survey.search())));
+                survey -> searches.survey(survey, () -> searchable(survey.targets(), survey.evenIfLagging())));
         network.serve(
                 IndexerMessages.SearchPartitions.class,
-                search -> searchable(search.targets(), search.evenIfLagging())
-                        .thenCompose(replicas -> searches.search(replicas, search.search(), search.statistics()))
+                search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
         network.serve(IndexerMessages.GetOutcomes.class, this::outcomes);
         network.serve(

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.query.model.SearchMemory;
 import java.time.Duration;
 
 /**
@@ -10,8 +11,15 @@ import java.time.Duration;
  *     drafts of segments
  * @param cacheBytes the budget for checked pages of Lucene's files
  * @param packBytes the size of a snapshot's objects
+ * @param searchBytes the budget for all the searches that are queued or running
  */
-public record IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
+public record IndexerTuning(
+        Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes, long searchBytes) {
+    /** For an indexer that holds little. */
+    public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
+        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20);
+    }
+
     /** @param aimBytes the size that the collector tries to keep the heap under */
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
         return new IndexerTuning(
@@ -19,6 +27,7 @@ public record IndexerTuning(Duration refreshPeriod, long bufferBytes, long cache
                 Math.min(heapBytes / 12, 256 << 20),
                 aimBytes / 4,
                 Math.clamp(cores / 2, 2, 16),
-                8 << 20);
+                8 << 20,
+                SearchMemory.shareOf(heapBytes));
     }
 }

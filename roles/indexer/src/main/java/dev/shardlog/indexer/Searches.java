@@ -1,62 +1,88 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.SegmentWorkers;
 import dev.shardlog.index.search.Translator;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.AlreadyClosedException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /** Runs searches on a few lanes. A search treats all its partitions as one index, so it keeps one list of hits. */
 final class Searches {
-    private static final Logger LOG = LoggerFactory.getLogger(Searches.class);
 
     /** Visiting this many documents takes several times as long as waking a thread. */
     private static final int DOCUMENTS_PER_THREAD = 10_000;
 
     private interface Job<T> {
-        T run(IndexReader partitions) throws IOException;
+        T run(IndexReader partitions, Budget budget) throws IOException;
     }
 
     private final SearchWorkers lanes;
     private final Finder finder;
+    private final SearchMemory memory;
 
-    Searches(SearchWorkers lanes) {
+    Searches(SearchWorkers lanes, SearchMemory memory) {
+        this.memory = memory;
         this.lanes = lanes;
         this.finder =
                 new Finder(new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD));
     }
 
-    CompletableFuture<Statistics> survey(List<Replica> replicas, Search search) {
-        return run(replicas, reader -> finder.survey(reader, search));
+    /** @param replicas gives them once they can answer */
+    CompletableFuture<Statistics> survey(
+            IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        return run(asked.sizes(), replicas, (reader, budget) -> finder.survey(reader, asked.search(), budget));
     }
 
     CompletableFuture<IndexerMessages.Parts> search(
-            List<Replica> replicas, Search search, @Nullable Statistics statistics) {
-        return run(replicas, reader -> finder.search(reader, search, statistics));
+            IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
+        return run(
+                asked.sizes(),
+                replicas,
+                (reader, budget) -> finder.search(reader, asked.search(), asked.statistics(), budget));
     }
 
-    private <T> CompletableFuture<T> run(List<Replica> replicas, Job<T> job) {
-        List<IndexStore> stores = replicas.stream().map(Replica::store).toList();
-        return FileGuard.run(lanes, replicas.stream().map(Replica::guard).toList(), () -> runOn(stores, job));
+    private <T> CompletableFuture<T> run(
+            IndexerMessages.Sizes sizes, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
+        SearchMemory.Reservation reserved = memory.reserve();
+        return Done.now()
+                .thenCompose(arrived -> {
+                    reserved.add(sizes.requestBytes());
+                    return replicas.get();
+                })
+                .thenCompose(ready -> {
+                    List<IndexStore> stores = ready.stream().map(Replica::store).toList();
+                    Budget budget = new Budget(reserved, sizes.answerBytes());
+                    return FileGuard.run(
+                            lanes, ready.stream().map(Replica::guard).toList(), () -> runOn(stores, job, budget));
+                })
+                .handle((answer, error) -> {
+                    reserved.close();
+                    if (error != null) {
+                        throw Bugs.contain("a search", error);
+                    }
+                    return answer;
+                });
     }
 
-    private static <T> T runOn(List<IndexStore> stores, Job<T> job) throws IOException {
+    private static <T> T runOn(List<IndexStore> stores, Job<T> job, Budget budget) throws IOException {
         List<IndexSearcher> views = new ArrayList<>();
         try {
             for (IndexStore store : stores) {
@@ -65,7 +91,7 @@ final class Searches {
             IndexReader[] readers =
                     views.stream().map(IndexSearcher::getIndexReader).toArray(IndexReader[]::new);
             try (MultiReader all = new MultiReader(readers, false)) {
-                return refusing(job, all);
+                return refusing(job, all, budget);
             }
         } finally {
             for (IndexSearcher view : views) {
@@ -74,19 +100,18 @@ final class Searches {
         }
     }
 
-    /** A search changes nothing, and goes to every indexer. So whatever it upsets costs only itself, not the nodes. */
-    private static <T> T refusing(Job<T> job, IndexReader reader) throws IOException {
+    /** Trouble with the files is the guard's. Only the limits that Lucene is known to have are the caller's fault. */
+    private static <T> T refusing(Job<T> job, IndexReader reader, Budget budget) throws IOException {
         try {
-            return job.run(reader);
-        } catch (Failure | UncheckedIOException | AlreadyClosedException handledAbove) {
-            throw handledAbove;
+            return job.run(reader, budget);
+        } catch (UncheckedIOException | AlreadyClosedException ofFiles) {
+            throw ofFiles;
         } catch (IndexSearcher.TooManyClauses tooMany) {
             throw Translator.tooManyClauses();
-        } catch (IllegalArgumentException | FuzzyTermsEnum.FuzzyTermsException refused) {
+        } catch (TooComplexToDeterminizeException | FuzzyTermsEnum.FuzzyTermsException refused) {
             throw Failure.invalid("the query cannot be run: " + refused.getMessage());
-        } catch (RuntimeException unexpected) {
-            LOG.error("A search failed", unexpected);
-            throw Failure.invalid("the query cannot be run: " + unexpected);
+        } catch (RuntimeException | StackOverflowError | AssertionError error) {
+            throw Bugs.contain("a search", error);
         }
     }
 }

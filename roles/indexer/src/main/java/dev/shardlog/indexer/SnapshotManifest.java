@@ -5,10 +5,8 @@ import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -30,8 +28,7 @@ record SnapshotManifest(List<Entry> files) {
         String packAt(long at) {
             return packKey(upload, (offset + at) / packBytes);
         }
-
-        }
+    }
 
     static String packKey(String upload, long number) {
         return upload + "/" + number;
@@ -45,7 +42,7 @@ record SnapshotManifest(List<Entry> files) {
             }
             keys.add(entry.packAt(entry.file().length() - 1));
         }
-return keys;
+        return keys;
     }
 
     byte[] encode() {

@@ -1,27 +1,25 @@
 package dev.shardlog.indexer;
 
-import java.util.Set;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.stream.Gatherers;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.query.Partition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /** Reads one partition's objects in the bucket, and tells a bad object, which is {@link Snapshot#unusable}, from an outage. */
 final class SnapshotObjects {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(400);
     private static final int ATTEMPTS = 5;
-private static final int READS_AT_ONCE = 8;
+    private static final int READS_AT_ONCE = 8;
 
     private final Loop loop;
     private final Bucket bucket;
@@ -44,8 +42,13 @@ private static final int READS_AT_ONCE = 8;
     /** Reads a byte of each, since a listing may be late. */
     CompletableFuture<Done> requireAll(Set<String> keys) {
         CompletableFuture<Done> all = Done.now();
-        for (List<String> some : keys.stream().sorted().gather(Gatherers.windowFixed(READS_AT_ONCE)).toList()) {
-            all = all.thenCompose(before -> Futures.all(some.stream().map(key -> read(key, () -> bucket.get(key, 0, 1))).toList()))
+        for (List<String> some : keys.stream()
+                .sorted()
+                .gather(Gatherers.windowFixed(READS_AT_ONCE))
+                .toList()) {
+            all = all.thenCompose(before -> Futures.all(some.stream()
+                            .map(key -> read(key, () -> bucket.get(key, 0, 1)))
+                            .toList()))
                     .thenApply(found -> Done.DONE);
         }
         return all;
@@ -72,5 +75,4 @@ private static final int READS_AT_ONCE = 8;
     CompletableFuture<List<Bucket.Item>> list() {
         return bucket.listAll(prefix, "");
     }
-
 }

@@ -157,7 +157,7 @@ final class Snapshots {
     private void upload(Replica replica) {
         uploading = true;
         long replaces = version;
-Snapshot base = current;
+        Snapshot base = current;
 
         String name = Snapshot.uploadsAfter(partition, replaces)
                 + "-%016x".formatted(loop.random().nextLong());

@@ -3,7 +3,6 @@ package dev.shardlog.indexer;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -110,9 +109,9 @@ final class Upload {
                 .filter(entry -> !entry.upload().equals(name))
                 .toList());
         return objects.requireAll(inherited.packKeys());
-}
+    }
 
-private byte[] fill(byte[] pack) throws IOException {
+    private byte[] fill(byte[] pack) throws IOException {
         Directory folder = replica.store().folder();
         for (int filled = 0; filled < pack.length; ) {
             IndexFiles.Identity file = unsent.getFirst();

@@ -2,11 +2,13 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.SegmentWorkers;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.SearchMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,15 +63,19 @@ class SharedSearchTest {
                 for (String options : OPTIONS) {
                     rig.search("shop", ("{'query':" + query + "," + options + "}").replace('\'', '"'));
                     Search search = asked.getLast();
-                    List<?> expected = shown(search, alone.search(partitions, search, null));
+                    List<?> expected = shown(search, alone.search(partitions, search, null, plenty()));
                     for (int attempt = 0; attempt < 10; attempt++) {
-                        assertThat(shown(search, shared.search(partitions, search, null)))
+                        assertThat(shown(search, shared.search(partitions, search, null, plenty())))
                                 .as("%s, %s", query, options)
                                 .isEqualTo(expected);
                     }
                 }
             }
         }
+    }
+
+    private static Budget plenty() {
+        return new Budget(new SearchMemory(1 << 30).reserve(), 1 << 30);
     }
 
     /** Past its limit, a total is only a lower bound. */

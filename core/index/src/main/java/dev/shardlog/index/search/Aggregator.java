@@ -36,6 +36,7 @@ final class Aggregator {
     private static final int STEPS_PER_CHARGE = 1 << 16;
     private static final int BUCKET_BYTES = 128;
     private static final int DOCUMENT_SET_BYTES = 256;
+    private static final int PARTIAL_BYTES = 128;
 
     /** Takes a column, and the chosen documents of its segment, starting with the one that they are at. */
     private interface SegmentReader {
@@ -51,10 +52,11 @@ final class Aggregator {
     private final Search search;
     private final TermKeys termKeys;
     private final int maxDoc;
-    private final Budget budget = new Budget();
+    private final Budget budget;
     private int buckets;
 
-    Aggregator(Scoring searcher, Search search, TermKeys termKeys) {
+    Aggregator(Scoring searcher, Search search, TermKeys termKeys, Budget budget) {
+        this.budget = budget;
         this.searcher = searcher;
         this.search = search;
         this.termKeys = termKeys;
@@ -102,9 +104,7 @@ final class Aggregator {
         Tally(Key key, boolean keepsDocuments) {
             this.key = key;
             this.docs = keepsDocuments ? new DocIdSetBuilder(maxDoc) : null;
-            budget.hold(BUCKET_BYTES
-                    + (key.term() == null ? 0 : 2L * key.term().length())
-                    + (keepsDocuments ? DOCUMENT_SET_BYTES : 0));
+            budget.hold(BUCKET_BYTES + key.termBytes() + (keepsDocuments ? DOCUMENT_SET_BYTES : 0));
         }
 
         void add(int doc) {
@@ -145,6 +145,7 @@ final class Aggregator {
                 long heldBefore = budget.heldBytes() - filterBytes();
                 budget.spend((long) STEPS_TO_OPEN_A_SEGMENT
                         * searcher.getLeafContexts().size());
+                budget.keep(PARTIAL_BYTES);
                 results.add(one(aggregation, docs));
                 budget.hold(heldBefore + filterBytes() - budget.heldBytes());
             }
@@ -246,6 +247,7 @@ final class Aggregator {
             }
             List<Bucket> done = new ArrayList<>();
             for (Tally tally : tallies) {
+                budget.keep(BUCKET_BYTES + tally.key.termBytes());
                 done.add(new Bucket(
                         tally.key,
                         tally.documents,

@@ -1,18 +1,29 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the aggregations of one search may use on one indexer. Any thread may call. */
-final class Budget {
+/** What one search may use on one indexer. Any thread may call. */
+public final class Budget {
     private static final long MAX_HELD_BYTES = 128 << 20;
 
     /** A step is visiting a document or reading a value. Counting them bounds the time without a clock. */
     private static final long MAX_STEPS = 200_000_000;
 
+    private final SearchMemory.Reservation memory;
+    private final long mostAnswerBytes;
+    private final AtomicLong answerBytes = new AtomicLong();
     private final AtomicLong heldBytes = new AtomicLong();
+    private final AtomicLong borrowedBytes = new AtomicLong();
     private final AtomicLong steps = new AtomicLong();
 
+    public Budget(SearchMemory.Reservation memory, long mostAnswerBytes) {
+        this.memory = memory;
+        this.mostAnswerBytes = mostAnswerBytes;
+    }
+
+    /** Counts the work of aggregating. */
     void spend(long work) {
         if (steps.addAndGet(work) > MAX_STEPS) {
             throw Failure.invalid("the aggregations read over " + MAX_STEPS
@@ -20,16 +31,42 @@ final class Budget {
         }
     }
 
-    /** A negative number gives some back. */
+    /** Counts buckets that are being filled. A negative number gives some back. */
     void hold(long bytes) {
         if (heldBytes.addAndGet(bytes) > MAX_HELD_BYTES) {
             throw Failure.invalid(
                     "the aggregations need over " + (MAX_HELD_BYTES >> 20)
                             + " MiB on one indexer, which is the limit; narrow the query, or group by a field with fewer values");
         }
+        memory.add(bytes);
     }
 
     long heldBytes() {
         return heldBytes.get();
+    }
+
+    /** Counts what Lucene takes to search one index, until {@link #endIndex}. */
+    void borrow(long bytes) {
+        borrowedBytes.addAndGet(bytes);
+        memory.add(bytes);
+    }
+
+    void endIndex() {
+        memory.add(-borrowedBytes.getAndSet(0));
+    }
+
+    /** Counts a part of the answer. */
+    void keep(long bytes) {
+        if (answerBytes.addAndGet(bytes) > mostAnswerBytes) {
+            throw new Failure(
+                    Failure.Kind.TOO_LARGE,
+                    "the hits and buckets of one indexer need over " + mostAnswerBytes
+                            + " bytes, which is the limit; ask for fewer");
+        }
+        memory.add(bytes);
+    }
+
+    long answerBytes() {
+        return answerBytes.get();
     }
 }

@@ -21,20 +21,24 @@ public final class Finder {
         this.workers = workers;
     }
 
-    public Statistics survey(IndexReader partitions, Search search) throws IOException {
-        return TermCounter.of(partitions, counts, search);
+    public Statistics survey(IndexReader partitions, Search search, Budget budget) throws IOException {
+        return TermCounter.of(partitions, counts, search, budget);
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
-    public IndexerMessages.Parts search(IndexReader partitions, Search search, @Nullable Statistics statistics)
-            throws IOException {
+    public IndexerMessages.Parts search(
+            IndexReader partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
         Scoring scoring =
-                new Scoring(partitions, statistics == null ? survey(partitions, search) : statistics, workers);
-        HitFinder hits = new HitFinder(scoring, search, ties);
-        Aggregator aggregator = new Aggregator(scoring, search, termKeys);
+                new Scoring(partitions, statistics == null ? survey(partitions, search, budget) : statistics, workers);
+        HitFinder hits = new HitFinder(scoring, search, ties, budget);
+        Aggregator aggregator = new Aggregator(scoring, search, termKeys, budget);
+        int largestSegment = partitions.leaves().stream()
+                .mapToInt(leaf -> leaf.reader().maxDoc())
+                .max()
+                .orElse(0);
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
-            Translator translator = new Translator(scope.index(), scoring);
+            Translator translator = new Translator(scope.index(), scoring, budget, largestSegment);
             Query query = translator.translate(scope.query(), search.scored());
             HitFinder.Found found = hits.find(scope, translator, query);
             parts.add(new IndexerMessages.Part(
@@ -44,7 +48,8 @@ public final class Finder {
                     found.bestScore(),
                     found.best(),
                     aggregator.run(scope, translator, query)));
+            budget.endIndex();
         }
-        return new IndexerMessages.Parts(parts);
+        return new IndexerMessages.Parts(parts, budget.answerBytes());
     }
 }

@@ -33,19 +33,21 @@ import org.apache.lucene.search.TotalHits;
 
 /** Finds the first hits of one search, and reads their documents. */
 final class HitFinder {
-    private static final long MAX_ANSWER_BYTES = 64 << 20;
 
     /** What a hit weighs besides its source. */
-    private static final int HIT_BYTES = 128;
+    private static final int HIT_BYTES = 256;
+
+    private static final int KEY_BYTES = 64;
 
     record Found(long total, boolean exact, float bestScore, List<IndexerMessages.Hit> best) {}
 
     private final IndexSearcher searcher;
     private final Search search;
     private final TieHashes ties;
-    private long bytes;
+    private final Budget budget;
 
-    HitFinder(IndexSearcher searcher, Search search, TieHashes ties) {
+    HitFinder(IndexSearcher searcher, Search search, TieHashes ties, Budget budget) {
+        this.budget = budget;
         this.ties = ties;
         this.searcher = searcher;
         this.search = search;
@@ -120,15 +122,12 @@ final class HitFinder {
             Document whole = documents.read(hit.doc);
             byte[] source = filter == null ? new byte[0] : filter.apply(whole.source());
             List<Key> keys = Sorts.keysOf(search.sort(), (FieldDoc) hit);
-            bytes += HIT_BYTES
+            budget.keep(HIT_BYTES
+                    + 2L * whole.id().length()
                     + source.length
                     + keys.stream()
-                            .mapToInt(key -> key.term() == null ? 0 : key.term().length())
-                            .sum();
-            if (bytes > MAX_ANSWER_BYTES) {
-                throw new Failure(
-                        Failure.Kind.TOO_LARGE, "the hits hold over " + MAX_ANSWER_BYTES + " bytes; ask for fewer");
-            }
+                            .mapToLong(key -> KEY_BYTES + key.termBytes())
+                            .sum());
             hits[place] = new IndexerMessages.Hit(
                     hit.score, keys, new Document(whole.id(), whole.version(), whole.seqNo(), source));
         }

@@ -22,21 +22,24 @@ import org.apache.lucene.util.BytesRef;
 final class TermCounter implements Vocabulary {
     private final IndexReader reader;
     private final LiveCounts counts;
+    private final Budget budget;
     private final Statistics found = Statistics.empty();
 
-    private TermCounter(IndexReader reader, LiveCounts counts) {
+    private TermCounter(IndexReader reader, LiveCounts counts, Budget budget) {
+        this.budget = budget;
         this.reader = reader;
         this.counts = counts;
     }
 
-    static Statistics of(IndexReader reader, LiveCounts counts, Search search) throws IOException {
-        TermCounter survey = new TermCounter(reader, counts);
+    static Statistics of(IndexReader reader, LiveCounts counts, Search search, Budget budget) throws IOException {
+        TermCounter survey = new TermCounter(reader, counts, budget);
         for (Search.Scope scope : search.needsStatistics() ? search.scopes() : List.<Search.Scope>of()) {
-            Translator translator = new Translator(scope.index(), survey);
+            Translator translator = new Translator(scope.index(), survey, budget, 0);
             translator.translate(scope.query(), search.scored());
             for (Query filter : scope.unscored().toList()) {
                 translator.translate(filter, false);
             }
+            budget.endIndex();
         }
         return survey.found;
     }
@@ -77,6 +80,7 @@ final class TermCounter implements Vocabulary {
         Map<String, Long> known = found.frequencies().computeIfAbsent(term.field(), field -> new TreeMap<>());
         Long frequency = known.get(term.text());
         if (frequency == null) {
+            budget.keep(Statistics.bytesOf(term.text()));
             frequency = counts.frequency(reader, term);
             known.put(term.text(), frequency);
         }

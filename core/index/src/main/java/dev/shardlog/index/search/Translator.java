@@ -46,6 +46,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
 
 /** Turns the queries for one index into Lucene's. Fields are scoped to their index, so they find nothing of another. */
@@ -55,12 +56,20 @@ public final class Translator {
     /** Finding a word's spellings takes milliseconds. */
     private static final int MAX_FUZZY_WORDS = 128;
 
+    /** Lucene multiplies and adds boosts as floats, and must not overflow. */
+    private static final double MAX_BOOST = 1e30;
+
     private final String index;
     private final Vocabulary vocabulary;
+    private final Budget budget;
+    private final int largestSegment;
+    private double boost = 1;
     private int words;
     private int fuzzyWords;
 
-    public Translator(String index, Vocabulary vocabulary) {
+    Translator(String index, Vocabulary vocabulary, Budget budget, int largestSegment) {
+        this.budget = budget;
+        this.largestSegment = largestSegment;
         this.index = index;
         this.vocabulary = vocabulary;
     }
@@ -70,7 +79,20 @@ public final class Translator {
                 + " clauses, counting each word in each field, and each spelling of a fuzzy word");
     }
 
-    public Query translate(dev.shardlog.query.model.Query query, boolean scored) throws IOException {
+    Query translate(dev.shardlog.query.model.Query query, boolean scored) throws IOException {
+        Query translated = build(query, scored);
+        boolean spansValues = query instanceof Prefix
+                || query instanceof TermRange
+                || (query instanceof NumberRange range && range.access() == Access.INDEX && range.from() < range.to());
+        // Such a clause may gather a bit for every document of a segment, and one of terms has an automaton.
+        if (spansValues) {
+            budget.borrow(
+                    largestSegment / Byte.SIZE + (translated instanceof Accountable sized ? sized.ramBytesUsed() : 0));
+        }
+        return translated;
+    }
+
+    private Query build(dev.shardlog.query.model.Query query, boolean scored) throws IOException {
         return switch (query) {
             case All() -> new ConstantScoreQuery(new TermQuery(new Term(Schema.INDEX, index)));
             case None() -> new BooleanQuery.Builder().build();
@@ -108,8 +130,24 @@ public final class Translator {
             case Bool bool -> bool(bool, scored);
             case Best best -> new DisjunctionMaxQuery(translate(best.queries(), scored), best.tieBreaker());
             case Constant constant -> new ConstantScoreQuery(translate(constant.query(), false));
-            case Boost boost -> new BoostQuery(translate(boost.query(), scored), boost.factor());
+            case Boost boosted -> boosted(boosted, scored);
         };
+    }
+
+    private Query boosted(Boost boosted, boolean scored) throws IOException {
+        double outer = boost;
+        boost = within(boosted.factor());
+        Query query = new BoostQuery(translate(boosted.query(), scored), boosted.factor());
+        boost = outer;
+        return query;
+    }
+
+    private double within(float factor) {
+        double product = boost * Math.max(1, factor);
+        if (product > MAX_BOOST) {
+            throw Failure.invalid("the boosts around a clause may multiply to at most " + MAX_BOOST);
+        }
+        return product;
     }
 
     private List<Query> translate(List<dev.shardlog.query.model.Query> queries, boolean scored) throws IOException {
@@ -160,6 +198,7 @@ public final class Translator {
         List<Term> terms = new ArrayList<>();
         NavigableSet<Long> frequencies = new TreeSet<>();
         for (Weighted field : match.fields()) {
+            within(field.boost());
             terms.add(term(field.path(), word, scored));
             frequencies.add(scored ? vocabulary.frequency(terms.getLast()) : 0);
         }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,11 +32,19 @@ public final class AggregationMerger {
         static final Sum NOTHING = new Sum(0, 0, List.of());
     }
 
+    /** An object with a few members: its nodes, and their text. */
+    private static final int OBJECT_BYTES = 512;
+
+    private static final int STATS_BYTES = 1024;
+    private static final int SUM_BYTES = 256;
+
     private final boolean typedKeys;
+    private final SearchMemory.Reservation memory;
     private int buckets;
     private boolean improvable;
 
-    public AggregationMerger(boolean typedKeys) {
+    public AggregationMerger(boolean typedKeys, SearchMemory.Reservation memory) {
+        this.memory = memory;
         this.typedKeys = typedKeys;
     }
 
@@ -49,6 +58,12 @@ public final class AggregationMerger {
         for (int i = 0; i < aggregations.size(); i++) {
             Aggregation aggregation = aggregations.get(i);
             List<Partial> results = at(i, parts);
+            boolean stats = aggregation.shape() instanceof Aggregation.Metric metric && metric.figure() == null;
+            long sumBytes = results.stream()
+                            .mapToLong(result -> result.buckets().size())
+                            .sum()
+                    * SUM_BYTES;
+            memory.add((stats ? STATS_BYTES : OBJECT_BYTES) + textBytes(aggregation.name()) + sumBytes);
             ObjectNode json = into.putObject((typedKeys ? typeOf(aggregation.shape()) + "#" : "") + aggregation.name());
             NavigableMap<Key, Sum> sums = sum(results);
             List<Aggregation> children = aggregation.children();
@@ -59,7 +74,13 @@ public final class AggregationMerger {
                 case Aggregation.Filter _ -> fill(json, children, sums.getOrDefault(Key.of(0), Sum.NOTHING));
                 case Aggregation.Metric metric -> metric(json, metric, summarize(results));
             }
+            memory.add(-sumBytes);
         }
+    }
+
+    /** A string is shared, but each place where it is written takes its bytes, twice over. */
+    private static long textBytes(@Nullable String text) {
+        return text == null ? 0 : 6L * text.length();
     }
 
     private static NavigableMap<Key, Sum> sum(List<Partial> results) {
@@ -104,6 +125,7 @@ public final class AggregationMerger {
                 all - shown.stream().mapToLong(Bucket::documents).sum());
         ArrayNode list = json.putArray("buckets");
         for (Bucket bucket : shown) {
+            memory.add(textBytes(bucket.key().term()));
             ObjectNode element = list.addObject().set("key", terms.column().render(bucket.key()));
             terms.column().putReadable(element, "key", bucket.key().number());
             fill(element, children, requireNonNull(sums.get(bucket.key())));
@@ -131,6 +153,7 @@ public final class AggregationMerger {
         JsonNode list = ranges.keyed() ? json.putObject("buckets") : json.putArray("buckets");
         for (int i = 0; i < ranges.spans().size(); i++) {
             Aggregation.Span span = ranges.spans().get(i);
+            memory.add(textBytes(span.label()));
             ObjectNode element = add(list, span.label());
             if (!ranges.keyed()) {
                 element.put("key", span.label());
@@ -178,6 +201,7 @@ public final class AggregationMerger {
         if (++buckets > Aggregation.MAX_BUCKETS) {
             throw Aggregation.tooManyBuckets();
         }
+        memory.add(OBJECT_BYTES);
         write(bucket.put("doc_count", sum.documents()), children, sum.children());
     }
 

@@ -36,6 +36,10 @@ final class FieldQueries {
         this.mapping = mapping;
     }
 
+    int clauses() {
+        return clauses;
+    }
+
     void countClause() {
         if (++clauses > Query.MAX_CLAUSES) {
             throw Failure.invalid("a query may have at most " + Query.MAX_CLAUSES + " clauses");

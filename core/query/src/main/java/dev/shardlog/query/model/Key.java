@@ -21,6 +21,11 @@ public record Key(@Nullable String term, long number) implements Comparable<Key>
         return of(Values.ordered(value));
     }
 
+    /** About what its term takes on the heap. */
+    public long termBytes() {
+        return term == null ? 0 : 2L * term.length();
+    }
+
     @Override
     public int compareTo(Key other) {
         return term == null || other.term == null

@@ -26,6 +26,11 @@ public final class QueryParser {
         this.matches = new MatchParser(fields);
     }
 
+    /** How many it has read so far. */
+    public int clauses() {
+        return fields.clauses();
+    }
+
     public Query parse(JsonNode json) {
         fields.countClause();
         if (++depth > MAX_DEPTH) {

@@ -56,6 +56,21 @@ public record Statistics(
         return sum;
     }
 
+    /** About what one term's figure takes on the heap. */
+    public static long bytesOf(String term) {
+        return 128 + 2L * term.length();
+    }
+
+    public long bytes() {
+        return Stream.of(
+                        sizes.keySet().stream(),
+                        frequencies.values().stream().flatMap(terms -> terms.keySet().stream()),
+                        spellings.keySet().stream(),
+                        spellings.values().stream().flatMap(List::stream).map(Spelling::term))
+                .flatMapToLong(terms -> terms.mapToLong(Statistics::bytesOf))
+                .sum();
+    }
+
     public long frequency(String field, String term) {
         return frequencies.getOrDefault(field, Map.of()).getOrDefault(term, 0L);
     }

@@ -9,14 +9,15 @@ import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.query.Bugs;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.Searching;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,21 +70,25 @@ public final class SearchEndpoints {
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
         long startNs = loop.nowNs();
-        return offload.run(call.body().length, () -> itemsOf(call)).thenCompose(items -> {
-            Batch batch = new Batch(items);
-            return Futures.all(Stream.generate(batch::runRest)
-                            .limit(SEARCHES_AT_ONCE)
-                            .toList())
-                    .thenCompose(done -> {
-                        long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
-                        return offload.run(batch.bytes, () -> batch.reply(took));
-                    });
-        });
+        SearchMemory.Reservation memory = searching.memory().reserve();
+        return offload.run(call.body().length, () -> itemsOf(call, memory))
+                .thenCompose(items -> {
+                    Batch batch = new Batch(items, memory);
+                    return Futures.all(Stream.generate(batch::runRest)
+                                    .limit(SEARCHES_AT_ONCE)
+                                    .toList())
+                            .thenCompose(done -> {
+                                long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
+                                return offload.run(batch.bytes, () -> batch.reply(took));
+                            });
+                })
+                .whenComplete((reply, error) -> memory.close());
     }
 
     /** The body has two lines for each search: a header, which may be blank, and the search. */
-    private static List<Item> itemsOf(ApiCall call) {
+    private static List<Item> itemsOf(ApiCall call, SearchMemory.Reservation memory) {
         byte[] body = call.body();
+        memory.add(body.length);
         List<byte[]> lines = new ArrayList<>();
         for (int start = 0, end = 0; start < body.length && lines.size() <= 2 * MOST_SEARCHES; start = ++end) {
             while (end < body.length && body[end] != '\n') {
@@ -95,6 +100,9 @@ public final class SearchEndpoints {
             throw Failure.invalid("_msearch takes 1 to " + MOST_SEARCHES
                     + " searches, each as a line for its header and a line for its body");
         }
+        memory.add(IntStream.range(0, lines.size() / 2)
+                .mapToLong(i -> SearchMemory.parsedBytes(lines.get(2 * i)))
+                .sum());
         return IntStream.range(0, lines.size() / 2)
                 .mapToObj(i -> itemOf(call, lines.get(2 * i), lines.get(2 * i + 1)))
                 .toList();
@@ -129,11 +137,13 @@ public final class SearchEndpoints {
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */
     private final class Batch {
         private final List<Item> items;
+        private final SearchMemory.Reservation memory;
         private final byte[][] answers;
         private int started;
         private long bytes;
 
-        Batch(List<Item> items) {
+        Batch(List<Item> items, SearchMemory.Reservation memory) {
+            this.memory = memory;
             this.items = items;
             this.answers = new byte[items.size()][];
         }
@@ -147,7 +157,8 @@ public final class SearchEndpoints {
             return searching
                     .search(item.indexes(), item.parameters(), item.body())
                     .thenApply(reply -> withStatus(reply.json()))
-                    .exceptionally(error -> Replies.error(Failure.of(error)).body())
+                    .exceptionally(error ->
+                            Replies.error(Bugs.contain("a search", error)).body())
                     .thenCompose(answer -> {
                         answers[number] = answer;
                         bytes += answer.length;
@@ -160,6 +171,8 @@ public final class SearchEndpoints {
                 throw new Failure(
                         Failure.Kind.TOO_LARGE, "the answers of one _msearch may have " + MOST_ANSWER_BYTES + " bytes");
             }
+            // Once as it waits, and once in the reply.
+            memory.add(2L * object.length);
             byte[] end = ",\"status\":200}".getBytes(UTF_8);
             return ByteBuffer.allocate(object.length - 1 + end.length)
                     .put(object, 0, object.length - 1)
@@ -168,13 +181,13 @@ public final class SearchEndpoints {
         }
 
         Reply reply(long took) {
-            ByteArrayOutputStream json = new ByteArrayOutputStream();
+            byte[] start = ("{\"took\":" + took + ",\"responses\":").getBytes(UTF_8);
+            ByteBuffer json = ByteBuffer.allocate(Math.toIntExact(start.length + bytes + answers.length + 2))
+                    .put(start);
             for (int i = 0; i < answers.length; i++) {
-                json.writeBytes((i == 0 ? "{\"took\":" + took + ",\"responses\":[" : ",").getBytes(UTF_8));
-                json.writeBytes(answers[i]);
+                json.put((byte) (i == 0 ? '[' : ',')).put(answers[i]);
             }
-            json.writeBytes("]}".getBytes(UTF_8));
-            return Replies.json(200, json.toByteArray());
+            return Replies.json(200, json.put((byte) ']').put((byte) '}').array());
         }
     }
 }

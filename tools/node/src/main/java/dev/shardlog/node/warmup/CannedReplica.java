@@ -45,12 +45,14 @@ final class CannedReplica {
     private static IndexerMessages.Parts find(Search search) {
         IndexerMessages.Hit hit =
                 new IndexerMessages.Hit(1, Collections.nCopies(search.sort().size(), Key.of(1)), DOCUMENT);
-        return new IndexerMessages.Parts(List.of(new IndexerMessages.Part(
-                0,
-                search.top(),
-                true,
-                1,
-                Collections.nCopies(search.top(), hit),
-                Collections.nCopies(search.aggregations().size(), NO_BUCKETS))));
+        return new IndexerMessages.Parts(
+                List.of(new IndexerMessages.Part(
+                        0,
+                        search.top(),
+                        true,
+                        1,
+                        Collections.nCopies(search.top(), hit),
+                        Collections.nCopies(search.aggregations().size(), NO_BUCKETS))),
+                search.top());
     }
 }
