@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.Map;
 
@@ -16,6 +17,11 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
     public static final int FIRST_FORMAT = 1;
 
     public static final Release CURRENT = new Release(FIRST_FORMAT, Map.of());
+
+    /** The {@link LogRecord#rules} that writers log under at a level. Later rules come with a later level. */
+    public static int rulesAt(int level) {
+        return Math.min(LogRecord.LATEST_RULES, LogRecord.FIRST_RULES + level);
+    }
 
     /** Stops a node that meets a cluster whose records it may misread. */
     public void requireKnown(int level) {

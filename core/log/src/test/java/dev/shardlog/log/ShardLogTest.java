@@ -32,21 +32,21 @@ import org.junit.jupiter.api.Test;
 class ShardLogTest implements ShardLog.Owner, Backend {
     private record Answer(Verdict verdict, long position, long timestamp) {}
 
-    private static final LogTuning TUNING = new LogTuning(1000, Duration.ofDays(1), 1000, 10, 1024, 256);
     private static final Destination HERE = new Destination("memory", new Placement(List.of()));
 
     private final World world = new World(1);
     private final SimNode node = world.start("writer");
     private final ChainReader reader = new ChainReader(name -> this);
     private final Map<SegmentId, Memory> segments = new HashMap<>();
+    private LogTuning tuning = new LogTuning(1000, Duration.ofDays(1), 1000, 10, 1024, 256);
     private Chain chain = Chain.EMPTY;
     private long aheadMicros;
     private ShardLog log = takeOver();
 
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
-        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, TUNING, nowMicros()).run());
-        log = new ShardLog(node, reader, TUNING, this, 0, chain.epoch(), found, HERE);
+        Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, nowMicros()).run());
+        log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE);
         link();
         return log;
     }
@@ -61,8 +61,12 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     }
 
     private Answer append(ProducerId producer) {
+        return append(producer, 1, 0);
+    }
+
+    private Answer append(ProducerId producer, long sequence, int window) {
         Entry entry = Entry.of(0, List.of(Write.delete("p", "a")));
-        entry.number(producer, 1, 0);
+        entry.number(producer, sequence, window);
         List<Answer> answers = new ArrayList<>();
         log.offer(entry, (place, verdict, position, at) -> answers.add(new Answer(verdict, position, at)), 0, null);
         log.flush();
@@ -170,7 +174,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         long last = append(ProducerId.claiming(-1)).timestamp();
         aheadMicros = 0;
         takeOver();
-        for (int key = 0; key < 3 * TUNING.keys(); key++) {
+        for (int key = 0; key < 3 * tuning.keys(); key++) {
             Answer answer = append(ProducerId.claiming(key));
             assertThat(answer.verdict()).isEqualTo(Verdict.LOGGED);
             assertThat(answer.timestamp()).isGreaterThanOrEqualTo(last);
@@ -180,6 +184,40 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         }
         world.runFor(Duration.ofDays(2));
         assertThat(append(ProducerId.issue(node)).timestamp()).isEqualTo(node.wallMicros());
+    }
+
+    /** A hundredth of the default limits, and two jobs, a key and a made-up id in every quarter of an hour. */
+    @Test
+    void aYearOfChurnLeavesTheCheckpointBoundedAndASteadyProducerAlone() {
+        tuning = new LogTuning(164, Duration.ofDays(1), 2621, 2621, 1 << 10, 40 << 10);
+        takeOver();
+        ProducerId monthly = ProducerId.issue(node);
+        world.runFor(Duration.ofDays(1));
+        int largest = 0;
+        for (int step = 0; step < 365 * 96; step++) {
+            world.runFor(Duration.ofMinutes(15));
+            for (int job = 0; job < 2; job++) {
+                ProducerId producer = ProducerId.issue(node);
+                for (int sequence = node.random().nextInt(1, 40), sent = 1; sent <= sequence; sent++) {
+                    assertThat(append(producer, sent, sent).verdict()).isEqualTo(Verdict.LOGGED);
+                }
+            }
+            assertThat(append(ProducerId.claiming(step)).verdict()).isEqualTo(Verdict.LOGGED);
+            append(new ProducerId(node.wallMicros() + TimeUnit.DAYS.toMicros(1 + step % 5000), step));
+            if (step % (30 * 96) == 0) {
+                assertThat(append(monthly, 100 + step, 0).verdict()).isEqualTo(Verdict.LOGGED);
+            }
+            if (step % (7 * 96) == 0) {
+                takeOver();
+            } else if (step % 4 == 0) {
+                log.roll();
+                link();
+                largest = Math.max(largest, Block.join(open().blocks).length);
+                chain = chain.trim(log.segment().id(), Long.MAX_VALUE);
+                segments.keySet().removeIf(id -> chain.find(id) == null);
+            }
+        }
+        assertThat(largest).isLessThan(40 << 10);
     }
 
     @Override

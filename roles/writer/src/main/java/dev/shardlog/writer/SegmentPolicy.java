@@ -1,6 +1,7 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Destination;
@@ -20,6 +21,12 @@ final class SegmentPolicy {
 
     /** Shards roll up to a quarter early, by group. All at once would delay writes; one by one would cost many commits. */
     private static final int ROLL_GROUPS = 7;
+
+    /**
+     * A roll by age only lets cleanup follow. While a consumer holds cleanup back, a segment lasts at least this part of
+     * that time, so the chain grows with its logarithm.
+     */
+    private static final int HELD_BACK_DIVISOR = 8;
 
     /** Keeps a backend that breaks every new segment from filling the chain with empty ones. */
     private static final Duration MIN_AGE_WHEN_BROKEN = Duration.ofMillis(200);
@@ -129,6 +136,7 @@ final class SegmentPolicy {
                 tuning.minSegmentAge(log.segmentBytes()).toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
+        ageMillis = Math.max(ageMillis, overdueMillis(log.shard()) / HELD_BACK_DIVISOR);
         if (log.lag().compareTo(LONG_LAG) > 0) {
             ageMillis += ROLL_PUT_OFF.toMillis();
         }
@@ -136,6 +144,13 @@ final class SegmentPolicy {
                 && (log.segmentBytes() >= tuning.segmentBytes()
                         || log.isSegmentFull()
                         || loop.hasElapsed(log.segmentOpenedNs(), Duration.ofMillis(ageMillis)));
+    }
+
+    /** For how long the shard's oldest segment has outlived the retention. */
+    private long overdueMillis(int shard) {
+        ClusterState state = metadata.state();
+        Segment.End oldest = state.shard(shard).chain().segments().getFirst().end();
+        return oldest == null ? 0 : (state.settings().expiredMicros(metadata.nowMicros()) - oldest.atMicros()) / 1000;
     }
 
     private Optional<Destination> placeOn(String backend, Shard shard) {

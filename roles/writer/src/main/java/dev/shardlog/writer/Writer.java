@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Preflight;
+import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Batch;
 import dev.shardlog.log.Chain;
@@ -19,7 +20,6 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append;
-import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.reader.ClaimTails;
@@ -323,7 +323,7 @@ public final class Writer {
 
         @Override
         public int rules() {
-            return LogRecord.LATEST_RULES;
+            return Release.rulesAt(metadata.state().format());
         }
 
         @Override

@@ -47,6 +47,18 @@ class BrokenShardTest {
     }
 
     @Test
+    void aChainBehindAStalledConsumerGrowsEverMoreSlowlyAndThenIsCleanedUp() {
+        Scene scene = new Scene(1, BROKERS);
+        for (int second = 0; second < 900; second += 3) {
+            scene.call(0).await();
+            scene.runMillis(3000);
+        }
+        assertThat(scene.shard(0).chain().segments()).hasSizeLessThan(60);
+        scene.allowCleanup();
+        scene.until("cleanup", () -> scene.shard(0).chain().head() == 300);
+    }
+
+    @Test
     void aWriterThatReachesNoBackendNamesTheShardsThatTakeNoWrites() {
         Scene scene = new Scene(1, BROKERS);
         String writer = scene.owner(0);
