@@ -6,6 +6,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -58,11 +59,19 @@ final class AppendGuard {
         return stateOf(segment).lastAppend.handle((synced, failed) -> Done.DONE);
     }
 
+    /** The segments that this run may have taken appends for, and that were open a moment ago. */
+    Collection<SegmentId> recent() {
+        return segments.entrySet().stream()
+                .filter(entry -> entry.getValue().checkedAtChange >= 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     private State stateOf(SegmentId segment) {
         return segments.computeIfAbsent(segment, id -> new State());
     }
 
-    private boolean isOpen(SegmentId segment) {
+    boolean isOpen(SegmentId segment) {
         return registry.fate(segment) instanceof Fate.Open;
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.broker;
 
 import dev.shardlog.broker.store.BlockStore;
+import dev.shardlog.broker.store.Receipts;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
@@ -33,18 +34,26 @@ public final class Broker {
         this.gate = new AppendGuard(loop, registry);
         presence.report(Condition.STARTING);
         loop.when(
-                BlockStore.open(loop, disk, tuning.store(), this::isDead),
-                store -> {
-                    network.serve(AppendBlocks.class, request -> append(store, request));
-                    network.serve(SealSegment.class, request -> seal(store, request.segment()));
-                    network.serve(ReadBlocks.class, request -> read(store, request));
-                    network.serve(RepairBlocks.class, request -> repair(store, request.blocks()));
-                    new Reconciler(loop, network, registry, presence, store, tuning).start();
-                },
+                BlockStore.open(loop, disk, tuning.store(), this::isDead).thenCompose(store -> {
+                    Receipts receipts = new Receipts(loop, disk, store, gate::isOpen, gate::recent);
+                    return receipts.start(presence.incarnation()).thenRun(() -> {
+                        serve(network, store, receipts);
+                        new Reconciler(new BrokerPeers(loop, network, registry), presence, store, receipts, tuning)
+                                .start();
+                    });
+                }),
+                started -> {},
                 loop::fail);
     }
 
-    private CompletableFuture<AppendBlocks.Synced> append(BlockStore store, AppendBlocks request) {
+    private void serve(Network network, BlockStore store, Receipts receipts) {
+        network.serve(AppendBlocks.class, request -> append(store, receipts, request));
+        network.serve(SealSegment.class, request -> seal(store, receipts, request.segment()));
+        network.serve(ReadBlocks.class, request -> read(store, request));
+        network.serve(RepairBlocks.class, request -> repair(store, request.blocks()));
+    }
+
+    private CompletableFuture<AppendBlocks.Synced> append(BlockStore store, Receipts receipts, AppendBlocks request) {
         // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
@@ -68,16 +77,24 @@ public final class Broker {
         request.closed().forEach(gate::seal);
         loop.when(
                 store.write(kept.size() == blocks.size() ? request.blocks() : Block.join(kept), kept),
-                done -> answer.complete(new AppendBlocks.Synced(List.copyOf(sealed))),
+                done -> {
+                    answer.complete(new AppendBlocks.Synced(List.copyOf(sealed)));
+                    receipts.update();
+                },
                 answer::completeExceptionally);
         return answer;
     }
 
-    private CompletableFuture<SealSegment.Holding> seal(BlockStore store, SegmentId segment) {
+    private CompletableFuture<SealSegment.Holding> seal(BlockStore store, Receipts receipts, SegmentId segment) {
         gate.seal(segment);
         return gate.settled(segment)
                 .thenApply(done -> new SealSegment.Holding(
-                        presence.incarnation(), store.held(segment), store.damaged(segment), isDead(segment)));
+                        presence.incarnation(),
+                        store.held(segment),
+                        store.damaged(segment),
+                        isDead(segment),
+                        receipts.runsSinceEmpty(),
+                        receipts.unsureFrom(segment)));
     }
 
     private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {

@@ -1,18 +1,24 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches brokers by name, whichever run of them is alive. */
 record BrokerPeers(Loop loop, Network network, Registry registry) {
+    private static final Duration HOLDING_TIMEOUT = Duration.ofSeconds(2);
+
     @Nullable
     Server find(String name) {
         for (Server server : registry.servers()) {
@@ -26,6 +32,22 @@ record BrokerPeers(Loop loop, Network network, Registry registry) {
     boolean is(String name, Liveness liveness) {
         Server server = find(name);
         return server != null && server.liveness() == liveness;
+    }
+
+    /** The holders that are neither lost nor leaving. */
+    List<Holder> staying(List<Holder> holders) {
+        return holders.stream()
+                .filter(holder -> !(find(holder.name()) instanceof Server server && server.isRetiring()))
+                .toList();
+    }
+
+    boolean hasRetiring(Placement placement) {
+        return staying(placement.holders()).size() < placement.holders().size();
+    }
+
+    /** Asks what a broker holds of a segment that has ended. An open one would be sealed. */
+    CompletableFuture<SealSegment.Holding> holding(String name, SegmentId ended) {
+        return call(name, new SealSegment(ended), HOLDING_TIMEOUT);
     }
 
     <R> CompletableFuture<R> call(String name, Request<R> request, Duration timeout) {

@@ -4,6 +4,7 @@ import dev.shardlog.broker.store.Ranges;
 import dev.shardlog.loglet.Placement.Holder;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What some of a segment's brokers said when they were sealed, and what follows from it.
@@ -11,9 +12,29 @@ import java.util.Map;
  * @param lost the holders that an operator has declared lost
  */
 record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, List<Holder> lost) {
-    /** Too few brokers are left unsealed to confirm anything new. */
+    /** What a broker that was written to can say of the block at the tail, which none of them offers. */
+    private enum Witness {
+        /** It has run since the segment began, and has found no damage there. */
+        NEVER_HAD("never had it"),
+        /** It shows no sign of a loss, but may have an old disk. */
+        RESTARTED("has restarted, so it may have had it"),
+        SILENT("does not answer"),
+        LOST("is lost"),
+        EMPTIED("came back with an empty disk"),
+        /** It holds later blocks, and began with damage that may have taken this one. */
+        HAS_HOLE("has damage there"),
+        HAD("had it, and has lost it to damage");
+
+        final String words;
+
+        Witness(String words) {
+            this.words = words;
+        }
+    }
+
+    /** Too few brokers are left unsealed to confirm anything new. A lost one confirms nothing either. */
     boolean isSealed() {
-        return answers.size() > holders.size() - Placements.QUORUM;
+        return answers.size() + count(Witness.LOST) > holders.size() - Placements.QUORUM;
     }
 
     boolean isDead() {
@@ -29,30 +50,62 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
     }
 
     /**
-     * Whether the block at {@link #tail} was never confirmed, and never will be. That needs two brokers to have it.
+     * Whether the segment can end at {@link #tail}. The block there was confirmed only if two brokers had it.
      *
-     * <p>A sealed broker that has run since the segment began, and has found no damage there, never had it. If at most
-     * one broker is not like that, there were no two. Otherwise every broker must have spoken: a restarted one may have
-     * an old disk, but a confirmed block survives the loss of one disk, so some answer would have offered it. When two
-     * disks are known to have failed at that offset, nothing can be concluded.
+     * <ol>
+     *   <li>If at most one may have had it, there were no two.
+     *   <li>Otherwise all must have spoken or be lost. A confirmed block survives the loss of one disk, so someone would
+     *       have offered it. That proves nothing if two disks are known to have failed, or if one is known to have had
+     *       the block: the other copy may be missing from an old disk, which nobody can detect.
+     *   <li>If an operator has declared two brokers lost, whatever only they had is gone by that order. The segment ends
+     *       where the third does, provided that it has run throughout and shows no sign of having missed a block.
+     * </ol>
      */
     boolean provesTail() {
-        long tail = tail();
-        int doubtful = 0;
-        int failed = 0;
-        boolean allSpoke = true;
-        for (Holder holder : holders) {
-            if (holder.incarnation() == Placements.ABSENT) {
-                continue;
-            }
-            SealSegment.Holding answer = answers.get(holder);
-            boolean diskFailed =
-                    answer == null ? lost.contains(holder) : answer.damaged().contains(tail);
-            failed += diskFailed ? 1 : 0;
-            doubtful += answer == null || diskFailed || answer.incarnation() != holder.incarnation() ? 1 : 0;
-            allSpoke &= answer != null || diskFailed;
+        long doubtful = written().size() - count(Witness.NEVER_HAD);
+        long failed = count(Witness.LOST) + count(Witness.EMPTIED) + count(Witness.HAS_HOLE);
+        return isSealed()
+                && (doubtful < Placements.QUORUM
+                        || (count(Witness.SILENT) + count(Witness.HAD) == 0 && failed < Placements.QUORUM)
+                        || (count(Witness.LOST) == doubtful && count(Witness.NEVER_HAD) > 0 && !hasHole()));
+    }
+
+    /** What each broker says of the block at the tail, for an operator. */
+    String testimony() {
+        return written().stream()
+                .map(holder -> holder.name() + " " + witness(holder).words)
+                .collect(Collectors.joining("; "));
+    }
+
+    private List<Holder> written() {
+        return holders.stream()
+                .filter(holder -> holder.incarnation() != Placements.ABSENT)
+                .toList();
+    }
+
+    private long count(Witness kind) {
+        return written().stream().filter(holder -> witness(holder) == kind).count();
+    }
+
+    private boolean hasHole() {
+        return answers.values().stream().anyMatch(answer -> answer.held().end() > tail());
+    }
+
+    private Witness witness(Holder holder) {
+        SealSegment.Holding answer = answers.get(holder);
+        if (answer == null) {
+            return lost.contains(holder) ? Witness.LOST : Witness.SILENT;
         }
-        return isSealed() && (doubtful < Placements.QUORUM || (allSpoke && failed < Placements.QUORUM));
+        if (answer.damaged().contains(tail())) {
+            return Witness.HAD;
+        }
+        if (answer.incarnation() == holder.incarnation()) {
+            return Witness.NEVER_HAD;
+        }
+        if (!answer.runsSinceEmpty().isEmpty() && !answer.runsSinceEmpty().contains(holder.incarnation())) {
+            return Witness.EMPTIED;
+        }
+        return answer.unsureFrom() <= tail() && answer.held().end() > tail() ? Witness.HAS_HOLE : Witness.RESTARTED;
     }
 
     /** The offsets below the tail that this broker alone is known to hold. */

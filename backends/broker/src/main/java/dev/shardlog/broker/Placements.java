@@ -36,16 +36,16 @@ final class Placements {
         if (holders.size() < QUORUM) {
             return Optional.empty();
         }
-        fill(liking, holders, servers, server -> server.liveness() != Liveness.LOST, Placements::absent);
+        fill(liking, holders, servers, server -> !server.isRetiring(), Placements::absent);
         fill(liking, holders, servers, server -> true, Placements::absent);
         return complete(holders);
     }
 
-    /** The holders that are left of an ended segment, and spares that are up, if there are enough. */
-    static Optional<Placement> withSpares(int shard, List<Holder> left, List<Server> servers) {
-        List<Holder> holders = new ArrayList<>(left);
+    /** The brokers that are up and should join these holders, to make three. There may be too few. */
+    static List<Holder> spares(int shard, List<Holder> staying, List<Server> servers) {
+        List<Holder> holders = new ArrayList<>(staying);
         fill(byHash(shard), holders, servers, server -> server.liveness() == Liveness.UP, Placements::absent);
-        return complete(holders);
+        return List.copyOf(holders.subList(staying.size(), holders.size()));
     }
 
     /** Lines the brokers up by zone, and takes the one at the shard's rank in each third of the line. */
@@ -88,7 +88,7 @@ final class Placements {
         }
     }
 
-    private static Comparator<Server> byHash(int shard) {
+    static Comparator<Server> byHash(int shard) {
         return Comparator.comparingLong(server -> rank(shard, server.name()));
     }
 

@@ -6,7 +6,6 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,7 @@ final class Poll {
     private final SegmentId segment;
     private final List<Holder> holders;
     private final Map<Holder, SealSegment.Holding> answers = new LinkedHashMap<>();
-    private final List<String> excuses = new ArrayList<>();
+    private final Map<Holder, String> excuses = new LinkedHashMap<>();
     private Runnable onProgress = () -> {};
 
     Poll(BrokerPeers peers, SegmentId segment, Placement placement) {
@@ -36,7 +35,7 @@ final class Poll {
                                 onProgress.run();
                             },
                             failure -> {
-                                excuses.add(holder.name() + " (" + failure.getMessage() + ")");
+                                excuses.put(holder, holder.name() + " (" + failure.getMessage() + ")");
                                 onProgress.run();
                             });
         }
@@ -58,13 +57,22 @@ final class Poll {
             if (enough.test(evidence)) {
                 result.complete(evidence);
             } else if (answers.size() + excuses.size() == holders.size()) {
-                result.completeExceptionally(Failure.unknown("segment " + segment + " waits for "
-                        + (excuses.isEmpty()
-                                ? "a sound copy of offset " + evidence.tail()
-                                : String.join(" or ", excuses))));
+                result.completeExceptionally(
+                        Failure.unknown("segment " + segment + " waits for " + obstacle(evidence)));
             }
         };
         onProgress.run();
         return result;
+    }
+
+    private String obstacle(Evidence evidence) {
+        List<String> silent = excuses.entrySet().stream()
+                .filter(excuse -> !evidence.lost().contains(excuse.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        return silent.isEmpty()
+                ? "a sound copy of " + peers.registry().describe(segment, evidence.tail(), evidence.tail() + 1)
+                        + ", which may have been acknowledged (" + evidence.testimony() + ")"
+                : String.join(" or ", silent);
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.broker;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.broker.store.BlockStore;
 import dev.shardlog.broker.store.Ranges;
@@ -17,7 +18,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -27,6 +30,8 @@ final class Refill {
     private static final int SEGMENTS_AT_ONCE = 16;
 
     private static final int READ_BYTES = 2 * BlockStore.SMALL_READ_BYTES;
+
+    private static final int MAX_NAMED = 16;
 
     private final BrokerPeers peers;
     private final Loop loop;
@@ -38,6 +43,10 @@ final class Refill {
     private final Map<SegmentId, Linked> wanted = new LinkedHashMap<>();
 
     private final Set<SegmentId> resting = new HashSet<>();
+
+    /** What this broker lacks, and no other had when they were last asked. */
+    private final Map<SegmentId, Ranges> gone = new TreeMap<>();
+
     private String trouble = "";
     private boolean busy;
 
@@ -60,6 +69,8 @@ final class Refill {
     void want(List<Linked> segments) {
         wanted.keySet().retainAll(segments.stream().map(Linked::id).collect(Collectors.toSet()));
         segments.forEach(segment -> wanted.put(segment.id(), segment));
+        gone.keySet().retainAll(wanted.keySet());
+        gone.replaceAll((id, offsets) -> offsets.minus(store.held(id)));
         resting.clear();
         if (wanted.isEmpty()) {
             trouble = "";
@@ -72,6 +83,25 @@ final class Refill {
     /** The latest failure, as an aside for an operator; or nothing. */
     String trouble() {
         return trouble;
+    }
+
+    /** Names what no broker has, if anything. */
+    Optional<String> gone() {
+        long stretches = gone.values().stream()
+                .mapToLong(offsets -> offsets.spans().size())
+                .sum();
+        if (stretches == 0) {
+            return Optional.empty();
+        }
+        return Optional.of("no broker has a sound copy of "
+                + gone.entrySet().stream()
+                        .<String>mapMulti((segment, names) -> segment.getValue()
+                                .spans()
+                                .forEach(span -> names.accept(
+                                        peers.registry().describe(segment.getKey(), span.from(), span.to()))))
+                        .limit(MAX_NAMED)
+                        .collect(Collectors.joining(", "))
+                + (stretches > MAX_NAMED ? ", and " + (stretches - MAX_NAMED) + " more stretches" : ""));
     }
 
     private void round() {
@@ -105,13 +135,14 @@ final class Refill {
             wanted.remove(id);
             return completedFuture(0);
         }
-        // A hole that no peer can fill must not keep the others from being filled.
-        Ranges.Span hole =
-                missing.spans().get(loop.random().nextInt(missing.spans().size()));
         List<Holder> others = segment.placement().holders().stream()
                 .filter(holder -> !holder.name().equals(self))
                 .toList();
+        Ranges.Span hole = anyOf(missing);
         return CopyReader.read(peers, others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
+                .exceptionallyCompose(error -> segment.fate() instanceof Fate.Ended
+                        ? readWhatIsLeft(segment, Failure.of(error))
+                        : failedFuture(error))
                 .thenCompose(blocks -> {
                     store.requireRoom(false);
                     byte[] joined = Block.join(blocks);
@@ -126,5 +157,29 @@ final class Refill {
                     }
                     return 0;
                 });
+    }
+
+    /** A block that nobody has must not keep those behind it from being copied. */
+    private CompletableFuture<List<Block>> readWhatIsLeft(Linked segment, Failure first) {
+        return Census.take(peers, self, segment).thenCompose(census -> {
+            Ranges missing = missing(segment);
+            Ranges nowhere = missing.minus(census.anywhere());
+            if (census.complete() && !nowhere.isEmpty() && wanted.containsKey(segment.id())) {
+                gone.put(segment.id(), nowhere);
+            }
+            Ranges offered = missing.minus(nowhere);
+            if (offered.isEmpty()) {
+                throw first;
+            }
+            Ranges.Span span = anyOf(offered);
+            return CopyReader.read(
+                    peers,
+                    census.holdersOf(span.from()),
+                    new ReadBlocks(segment.id(), span.from(), span.to(), READ_BYTES));
+        });
+    }
+
+    private Ranges.Span anyOf(Ranges offsets) {
+        return offsets.spans().get(loop.random().nextInt(offsets.spans().size()));
     }
 }

@@ -4,6 +4,7 @@ import dev.shardlog.broker.store.Ranges;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.util.List;
 
 /** Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken. */
 @WireName("broker.seal-segment")
@@ -12,8 +13,11 @@ public record SealSegment(SegmentId segment) implements Request<SealSegment.Hold
      * What a broker has of the segment, including every append that it accepted before the seal.
      *
      * @param incarnation the run that answers
-     * @param damaged what this run knows that it had, and has lost
+     * @param damaged what its disk is known to have had, and has lost
      * @param dead whether the segment was trimmed, so that the ranges say nothing
+     * @param runsSinceEmpty if its disk began empty, the runs that this disk has served; otherwise none
+     * @param unsureFrom the offset from which damage may have taken blocks that {@code damaged} does not list
      */
-    public record Holding(long incarnation, Ranges held, Ranges damaged, boolean dead) {}
+    public record Holding(
+            long incarnation, Ranges held, Ranges damaged, boolean dead, List<Long> runsSinceEmpty, long unsureFrom) {}
 }

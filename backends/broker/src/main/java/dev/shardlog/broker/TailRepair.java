@@ -64,12 +64,25 @@ final class TailRepair {
                         copied::completeExceptionally);
     }
 
-    /** Offers the blocks to both other brokers, and is content with the first. */
+    /** The other holders; or, if they are lost, the spares that will take their places once the segment has ended. */
+    private List<Holder> targets(Holder source) {
+        List<Holder> others = evidence.holders().stream()
+                .filter(holder -> !holder.equals(source) && !evidence.lost().contains(holder))
+                .toList();
+        return others.isEmpty()
+                ? Placements.spares(
+                        segment.shard(), List.of(source), peers.registry().servers())
+                : others;
+    }
+
+    /** Offers the blocks to each target, and is content with the first. */
     private CompletableFuture<Done> storeElsewhere(Holder source, List<Block> blocks) {
         RepairBlocks request = new RepairBlocks(Block.join(blocks));
-        List<Holder> targets = evidence.holders().stream()
-                .filter(holder -> !holder.equals(source))
-                .toList();
+        List<Holder> targets = targets(source);
+        if (targets.isEmpty()) {
+            return CompletableFuture.failedFuture(Failure.unknown("segment " + segment + " is only on " + source.name()
+                    + ", and waits for another broker to be added"));
+        }
         List<String> excuses = new ArrayList<>();
         CompletableFuture<Done> stored = new CompletableFuture<>();
         for (Holder target : targets) {

@@ -9,6 +9,7 @@
  *
  * <p><b>On a broker</b>, start at {@link dev.shardlog.broker.Broker}. Its {@code AppendGuard} keeps the seals, its
  * {@link dev.shardlog.broker.store.BlockStore} the blocks, and its {@code Reconciler} and {@code Refill} bring every ended
- * segment to three copies.
+ * segment to three copies. Where a read fails, a {@code Census} finds who has what is left. The {@code Relocator} moves
+ * segments off brokers that are lost or leaving.
  */
 package dev.shardlog.broker;

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -37,6 +40,22 @@ class BrokerChaosTest {
         assertThat(new Run(seed).play()).isPositive();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theSameHoldsWhileEveryDiskRotsAndBrokersLeave(long seed) {
+        Run run = new Run(seed);
+        Rot rot = new Rot(run.scene, run.unreliable);
+        run.everyTick = () -> {
+            switch (run.random.nextInt(200)) {
+                case 0 -> run.dismissForAWhile();
+                case 1, 2, 3, 4 -> rot.strikeSeveral();
+                default -> {}
+            }
+        };
+        assertThat(run.play()).isPositive();
+        assertThat(rot.strikes()).isPositive();
+    }
+
     @Test
     void aSeedReplays() {
         Run first = new Run(7);
@@ -55,13 +74,14 @@ class BrokerChaosTest {
         /** Each shard's open segment, or null while it is being taken over or has no placement. */
         final TestAppender[] open = new TestAppender[SHARDS];
 
-        final boolean[] recovering = new boolean[SHARDS];
+        final Set<TestAppender> recovering = new HashSet<>();
         final List<TestAppender> deposed = new ArrayList<>();
         final Map<TestAppender, Long> ends = new LinkedHashMap<>();
 
         /** Within a run one disk may lose data, any number of times. The others only lose power. */
         final String unreliable;
 
+        Runnable everyTick = () -> {};
         SimDisk oldDisk;
         int segments;
 
@@ -82,6 +102,7 @@ class BrokerChaosTest {
                 if (random.nextInt(40) == 0) {
                     strike(anyBroker());
                 }
+                everyTick.run();
                 reviveSometimes(20);
                 scene.runMillis(random.nextInt(30));
             }
@@ -89,10 +110,27 @@ class BrokerChaosTest {
             IntStream.range(0, SHARDS).filter(shard -> open[shard] != null).forEach(this::takeOver);
             scene.brokers.names().forEach(name -> scene.brokers.disk(name).losePowerAfter(-1));
             reviveSometimes(1);
-            scene.await("every takeover", () -> IntStream.range(0, SHARDS).noneMatch(shard -> recovering[shard]));
+            scene.runMillis(20_000);
+            deposed.stream().filter(recovering::contains).forEach(this::explainWait);
+            scene.await("every takeover", recovering::isEmpty);
             scene.runMillis(6000);
             scene.awaitGreen();
             return check();
+        }
+
+        /**
+         * A takeover rightly waits for a block of which no sound copy exists, if damage may have taken it: it cannot
+         * know that the block was never confirmed. Only the writer knows, so here the writer ends the segment.
+         */
+        private void explainWait(TestAppender writer) {
+            try {
+                world.await(scene.loglet("S", writer.segment()).findTail());
+            } catch (Failure wait) {
+                assertThat(wait.getMessage())
+                        .containsAnyOf(unreliable + " had it, and has lost it to damage", "has damage there");
+                recovering.remove(writer);
+                end(writer, writer.durable());
+            }
         }
 
         private long check() {
@@ -119,7 +157,8 @@ class BrokerChaosTest {
             }
             TestAppender writer = open[shard];
             if (writer == null) {
-                if (!recovering[shard] && scene.place(shard).isPresent()) {
+                if (recovering.stream().noneMatch(old -> old.segment().shard() == shard)
+                        && scene.place(shard).isPresent()) {
                     open[shard] = scene.open(new SegmentId(shard, 1, segments++));
                 }
                 return;
@@ -144,7 +183,7 @@ class BrokerChaosTest {
         private void takeOver(int shard) {
             TestAppender writer = open[shard];
             open[shard] = null;
-            recovering[shard] = true;
+            recovering.add(writer);
             deposed.add(writer);
             CompletableFuture<Long> tail = scene.startRecovery("S", writer.segment())
                     .applyToEither(scene.startRecovery("T", writer.segment()), first -> first);
@@ -152,8 +191,9 @@ class BrokerChaosTest {
                     .when(
                             tail,
                             length -> {
-                                recovering[shard] = false;
-                                end(writer, length);
+                                if (recovering.remove(writer)) {
+                                    end(writer, length);
+                                }
                             },
                             scene.client("S")::fail);
         }
@@ -197,10 +237,16 @@ class BrokerChaosTest {
             }
         }
 
+        private void dismissForAWhile() {
+            String name = anyBroker();
+            scene.registry.dismiss(name);
+            world.after(Duration.ofMillis(random.nextInt(4000)), () -> scene.registry.judge(name, Liveness.UP));
+        }
+
         private void flipBit(SimDisk disk) {
             if (!disk.list().isEmpty()) {
                 String file = disk.list().get(random.nextInt(disk.list().size()));
-                int size = Scene.contents(disk, file).length;
+                int size = disk.peek(file).length;
                 if (size > 0) {
                     // Headers and indexes lie at the starts of pages, and would seldom be hit otherwise.
                     int at = random.nextInt(size);

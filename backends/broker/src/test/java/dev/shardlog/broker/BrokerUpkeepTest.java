@@ -126,6 +126,7 @@ class BrokerUpkeepTest {
         scene.appendExceptTo(writer, "");
         scene.damage("A", writer.sentBelow(1).getLast());
         scene.damage("B", writer.sentBelow(2).getLast());
+        scene.wires.drop(between("A", "BC").or(between("B", "C")));
         scene.brokers.losePowerAndRestart();
         scene.runMillis(5000);
 

@@ -8,16 +8,11 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.runtime.Disk;
 import dev.shardlog.testkit.FakeRegistry;
-import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +31,8 @@ import java.util.stream.IntStream;
 final class Scene {
     static final SegmentId SEGMENT = new SegmentId(0, 1, 0);
     static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    record Place(String file, int at) {}
 
     final World world;
     final Wires wires;
@@ -161,29 +158,24 @@ final class Scene {
 
     /** Flips a bit in the payload of a block, wherever a broker's files hold it. */
     void damage(String broker, Block block) {
+        placesOf(broker, block)
+                .forEach(place -> brokers.disk(broker).flipBit(place.file(), place.at() + block.size() - 1));
+    }
+
+    /** Wherever a broker's files hold a block, which is at least once. */
+    List<Place> placesOf(String broker, Block block) {
         byte[] wanted = Block.join(List.of(block));
-        SimDisk disk = brokers.disk(broker);
-        int flipped = 0;
-        for (String name : disk.list()) {
-            byte[] bytes = contents(disk, name);
+        List<Place> places = new ArrayList<>();
+        for (String name : brokers.disk(broker).list()) {
+            byte[] bytes = brokers.disk(broker).peek(name);
             for (int at = 0; at + wanted.length <= bytes.length; at++) {
                 if (Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
-                    disk.flipBit(name, at + wanted.length - 1);
-                    flipped++;
+                    places.add(new Place(name, at));
                 }
             }
         }
-        assertThat(flipped).isPositive();
-    }
-
-    static byte[] contents(Disk disk, String name) {
-        try (Disk.File file = disk.open(name)) {
-            ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-            file.read(0, bytes);
-            return bytes.array();
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        assertThat(places).isNotEmpty();
+        return places;
     }
 
     long figure(String broker, String name) {

@@ -44,8 +44,8 @@ public final class BackendRegistry implements Registry {
                             member.zone(),
                             member.address(),
                             member.incarnation(),
-                            // One that is leaving gets no new segments, and can still be read.
-                            state.isLeaving(member.name()) ? Liveness.DOWN : member.liveness()))
+                            member.up() && state.isLeaving(member.name()) ? Liveness.DOWN : member.liveness(),
+                            state.isLeaving(member.name())))
                     .toList();
             servers = latest.equals(servers) ? servers : latest;
         }
@@ -68,6 +68,20 @@ public final class BackendRegistry implements Registry {
         return segment.shard() < shards.size()
                 ? shards.get(segment.shard()).chain().fate(segment)
                 : new Fate.Open();
+    }
+
+    @Override
+    public String describe(SegmentId id, long from, long to) {
+        for (Segment segment :
+                metadata.state().shard(id.shard()).chain().segments().reversed()) {
+            long first = segment.positionAfter(from);
+            long last = segment.positionAfter(to) - 1;
+            if (segment.storedAs().equals(id) && last >= first) {
+                return (first == last ? "position " + first : "positions " + first + "-" + last) + " of shard "
+                        + id.shard();
+            }
+        }
+        return Registry.super.describe(id, from, to);
     }
 
     @Override

@@ -82,6 +82,21 @@ public final class Block {
         return whole ? new Block(array, at) : null;
     }
 
+    /**
+     * The size that the header at {@code at} claims, or 0 if those bytes cannot begin a block of at most {@code room}
+     * bytes. It is a cheap test for a search through damaged data: only {@link #parse} checks the checksum.
+     */
+    public static int claimedSize(byte[] array, int at, int room) {
+        int size = array[at + VERSION_AT] == VERSION ? Bytes.getInt(array, at + SIZE_AT) : 0;
+        return size >= HEADER_BYTES
+                        && size <= Math.min(room, MAX_BYTES)
+                        && Bytes.getInt(array, at + SHARD_AT) >= 0
+                        && Bytes.getLong(array, at + OFFSET_AT) >= 0
+                        && Bytes.getInt(array, at + SPAN_AT) > 0
+                ? size
+                : 0;
+    }
+
     /** Views the blocks that {@link #join} made. Damage is a {@link Failure} of kind {@code UNKNOWN}. */
     public static List<Block> split(byte[] array) {
         List<Block> blocks = new ArrayList<>();

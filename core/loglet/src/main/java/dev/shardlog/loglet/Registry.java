@@ -17,8 +17,22 @@ public interface Registry {
         LOST
     }
 
-    /** The latest run of one of the backend's servers. */
-    record Server(String name, String zone, Address address, long incarnation, Liveness liveness) {
+    /**
+     * The latest run of one of the backend's servers.
+     *
+     * @param leaving whether an operator has removed it. It is never {@code UP}, so it gets no new segments, but it may
+     *     still answer, and it leaves only when no segment needs it
+     */
+    record Server(String name, String zone, Address address, long incarnation, Liveness liveness, boolean leaving) {
+        public Server(String name, String zone, Address address, long incarnation, Liveness liveness) {
+            this(name, zone, address, incarnation, liveness, false);
+        }
+
+        /** Whether its segments should move to other servers. */
+        public boolean isRetiring() {
+            return leaving || liveness == Liveness.LOST;
+        }
+
         public Placement.Holder holder() {
             return new Placement.Holder(name, incarnation);
         }
@@ -40,6 +54,11 @@ public interface Registry {
     double rank(int shard);
 
     Fate fate(SegmentId segment);
+
+    /** Names some offsets of a segment in an operator's terms: by shard and positions, if they are known. */
+    default String describe(SegmentId segment, long from, long to) {
+        return (to - from == 1 ? "offset " + from : "offsets " + from + "-" + (to - 1)) + " of segment " + segment;
+    }
 
     /** One shard's linked segments on this backend. */
     List<Linked> segments(int shard);

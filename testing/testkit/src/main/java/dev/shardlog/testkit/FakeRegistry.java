@@ -96,6 +96,13 @@ public final class FakeRegistry {
         publish();
     }
 
+    /** Marks a server as leaving, until it next joins or is judged. */
+    public void dismiss(String name) {
+        Server server = requireNonNull(servers.get(name));
+        servers.put(name, new Server(name, server.zone(), server.address(), server.incarnation(), Liveness.DOWN, true));
+        publish();
+    }
+
     public void link(SegmentId id, Placement placement) {
         put(new Linked(id, placement, new Fate.Open()));
     }

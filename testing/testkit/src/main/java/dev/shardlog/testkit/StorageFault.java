@@ -35,7 +35,11 @@ public enum StorageFault {
         }
         String name = names.get(random.nextInt(names.size()));
         String other = names.get(random.nextInt(names.size()));
-        int offset = random.nextInt(disk.peek(name).length);
+        return strike(disk, name, random.nextInt(disk.peek(name).length), other, random);
+    }
+
+    /** Strikes one place. A misdirected write comes from {@code other}, and a swap is with it. */
+    public String strike(SimDisk disk, String name, int offset, String other, RandomGenerator random) {
         switch (this) {
             case FLIPPED_BIT -> disk.flipBit(name, offset);
             case UNREADABLE_SECTOR -> disk.makeUnreadable(name, offset);

@@ -26,6 +26,7 @@ public final class BlockStore {
     private final Space space;
     private final Journal journal;
     private final Reads reads;
+    private final boolean beganDamaged;
 
     private record Folder(List<Startup.Found> files, long freeBytes) {}
 
@@ -38,18 +39,23 @@ public final class BlockStore {
         space.measured(folder.freeBytes());
         for (Startup.Found found : folder.files()) {
             DataFile file = catalog.add(found.index(), found.sizeBytes());
-            switch (found.state()) {
-                case SOUND -> {}
-                case TORN -> file.damaged = true; // Rewritten like any other, but no cause for alarm.
-                case DAMAGED -> catalog.markDamaged(file);
+            FileScan scan = found.scan();
+            if (scan != null) {
+                catalog.keep(file, scan);
+                if (scan.verdict() == FileScan.Verdict.DAMAGED) {
+                    catalog.markRotten(file);
+                }
             }
         }
+        this.beganDamaged = catalog.damageFound() > 0;
+        Salvager salvager = new Salvager(loop, disk, catalog, tuning);
         Regrouper regrouper = new Regrouper(loop, disk, catalog, space, tuning);
         new FileScrubber(loop, disk, catalog, tuning).start();
         loop.every(TEND_EVERY, () -> {
             catalog.dropSegments(dead);
             journal.tend();
             space.tend();
+            salvager.tend();
             regrouper.tend();
         });
     }
@@ -90,9 +96,41 @@ public final class BlockStore {
         return catalog.held(segment);
     }
 
-    /** The offsets that this run has held and lost to damage. */
+    /** The offsets that this disk is known to have held, and has lost. */
     public Ranges damaged(SegmentId segment) {
         return catalog.damaged(segment);
+    }
+
+    /** Whether the start found damage in a file that had no index to say what it held. */
+    boolean beganDamaged() {
+        return beganDamaged;
+    }
+
+    /** Lets the damaged files that have been scanned be rewritten. Call it only while no block is lacking. */
+    public void releaseSalvaged() {
+        catalog.releaseSalvaged();
+    }
+
+    /** The number of damaged files whose contents are not yet known to be held elsewhere on this disk. */
+    public long unmendedFiles() {
+        return catalog.sum(file -> file.rotten && file.mustBeKept() ? 1 : 0);
+    }
+
+    /** Takes in a file that has turned up, by scanning it. */
+    void adopt(long id) {
+        catalog.markDamaged(catalog.add(new FileIndex(id, FileFrames.FIRST_AT, false, List.of()), 0));
+    }
+
+    void expect(SegmentId segment, Ranges offsets) {
+        catalog.expect(segment, offsets);
+    }
+
+    Ranges heldOrDamaged(SegmentId segment) {
+        return catalog.heldOrDamaged(segment);
+    }
+
+    boolean isEmpty() {
+        return catalog.sum(file -> file.extents.size()) == 0;
     }
 
     public Ranges missingBelow(SegmentId segment, long length) {

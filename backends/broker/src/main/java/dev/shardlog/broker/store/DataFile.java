@@ -9,6 +9,17 @@ import java.util.regex.Pattern;
 final class DataFile {
     static final Pattern NAME = Pattern.compile("([0-9a-f]{16})\\.blocks(\\.draft)?");
 
+    /** A file moves down this list, and back to {@code SUSPECT} whenever a check fails. */
+    enum State {
+        SOUND,
+        /** Some part has failed a check. Until the file is scanned, the blocks around that part count as lost too. */
+        SUSPECT,
+        /** Its extents are the blocks that a scan found sound. It is kept as it is while the broker lacks anything. */
+        SALVAGED,
+        /** The broker has been whole since the scan, so the sound blocks are copied out and the file is deleted. */
+        REPLACED
+    }
+
     final long id;
     final long bornNs;
 
@@ -23,8 +34,18 @@ final class DataFile {
 
     boolean grouped;
 
-    /** Whether any part has failed a checksum, so that the rest should be copied out. */
-    boolean damaged;
+    State state = State.SOUND;
+
+    /** Whether the disk is at fault for its state, and not merely a crash. */
+    boolean rotten;
+
+    /** Whether the last scan met a sector that could not be read. */
+    boolean hasUnreadable;
+
+    long scannedNs;
+
+    /** Whether the regrouper is copying it. */
+    boolean rewriting;
 
     long deadBytes;
     long shrunkNs;
@@ -55,7 +76,16 @@ final class DataFile {
         return deadBytes > 0 && 3 * deadBytes >= liveBytes();
     }
 
+    boolean isSound() {
+        return state == State.SOUND;
+    }
+
+    /** Whether it may hold blocks that its extents do not list, and that are not known to be held elsewhere. */
+    boolean mustBeKept() {
+        return state == State.SUSPECT || state == State.SALVAGED;
+    }
+
     boolean isUnused() {
-        return !open && pins == 0 && extents.isEmpty();
+        return !open && pins == 0 && extents.isEmpty() && !mustBeKept();
     }
 }

@@ -66,13 +66,14 @@ final class ExtentIndex {
 
     void add(Extent extent) {
         file(extent.file).extents.add(extent);
-        Holding holding = holdings.get(extent.segment);
-        if (holding == null) {
-            holding = new Holding();
-            holdings.put(extent.segment, holding);
-            turns.addLast(extent.segment);
-        }
-        holding.extents.add(extent);
+        holdingOf(extent.segment).extents.add(extent);
+    }
+
+    private Holding holdingOf(SegmentId segment) {
+        return holdings.computeIfAbsent(segment, unheld -> {
+            turns.addLast(segment);
+            return new Holding();
+        });
     }
 
     /** Forgets a file's extents, once all that is left of them lies in another file. */
@@ -106,13 +107,52 @@ final class ExtentIndex {
     }
 
     void markDamaged(DataFile file) {
-        if (!file.damaged) {
-            LOG.warn(
-                    "{} fails a checksum; it will be rewritten, and mended from other brokers",
-                    DataFile.nameOf(file.id));
-            file.damaged = true;
+        file.state = DataFile.State.SUSPECT;
+        markRotten(file);
+    }
+
+    void markRotten(DataFile file) {
+        if (!file.rotten) {
+            LOG.warn("{} is damaged; it will be mended from other brokers, and rewritten", DataFile.nameOf(file.id));
+            file.rotten = true;
             damageFound++;
         }
+    }
+
+    /** Puts what a scan found in place of a file's extents. Whatever else they listed is lost to damage. */
+    void salvaged(DataFile file, FileScan scan) {
+        file.extents.forEach(extent -> expect(extent.segment, Ranges.of(extent.from, extent.to)));
+        empty(file);
+        scan.index().extents().forEach(this::add);
+        keep(file, scan);
+        DataFile namesake = files.get(scan.idInHeader());
+        if (namesake != null && namesake.isSound()) {
+            // The two may have swapped names.
+            markDamaged(namesake);
+        }
+    }
+
+    /** Keeps a file that a scan did not find sound, until {@link #releaseSalvaged}. */
+    void keep(DataFile file, FileScan scan) {
+        file.state = DataFile.State.SALVAGED;
+        file.hasUnreadable = scan.metUnreadable();
+        file.scannedNs = loop.nowNs();
+    }
+
+    void releaseSalvaged() {
+        for (DataFile file : files.values()) {
+            if (file.state == DataFile.State.SALVAGED) {
+                file.state = DataFile.State.REPLACED;
+            }
+        }
+    }
+
+    /** Notes that these offsets were synced here once, so that any which are not held count as damaged. */
+    void expect(SegmentId segment, Ranges offsets) {
+        Holding holding = holdingOf(segment);
+        holding.damaged = holding.damaged.plus(offsets);
+        holding.wholeBelow = 0;
+        lossesToDamage++;
     }
 
     void markDamaged(Gather.Damage damage) {
@@ -120,9 +160,7 @@ final class ExtentIndex {
         markDamaged(file(seen.file));
         Holding holding = holdings.get(seen.segment);
         if (holding != null) {
-            holding.damaged = holding.damaged.plus(damage.offsets());
-            holding.wholeBelow = 0;
-            lossesToDamage++;
+            expect(seen.segment, damage.offsets());
             for (Extent extent : holding.extents) {
                 if (extent.file == seen.file && extent.from == seen.from) {
                     extent.damaged = extent.damaged.plus(damage.offsets());
@@ -159,6 +197,11 @@ final class ExtentIndex {
     Ranges damaged(SegmentId segment) {
         Holding holding = holdings.get(segment);
         return holding == null || holding.damaged.isEmpty() ? Ranges.NONE : holding.damaged.minus(held(segment));
+    }
+
+    Ranges heldOrDamaged(SegmentId segment) {
+        Holding holding = holdings.get(segment);
+        return holding == null || holding.damaged.isEmpty() ? held(segment) : holding.damaged.plus(held(segment));
     }
 
     Ranges missingBelow(SegmentId segment, long length) {

@@ -3,9 +3,9 @@ package dev.shardlog.broker.store;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /**
  * The body of a data file. A frame is one group commit. It starts on a fresh page, so a torn write never touches what
@@ -26,16 +26,6 @@ final class FileFrames {
     private static final int FILE_AT = 4;
     private static final int POSITION_AT = 12;
     private static final int LENGTH_AT = 16;
-    private static final int BLOCK_SIZE_AT = 4;
-
-    /**
-     * What lay at a position.
-     *
-     * @param next where the following frame may start
-     * @param found whether a frame starts here
-     * @param whole whether it does, and all of its blocks are undamaged
-     */
-    record Scanned(int next, boolean found, boolean whole) {}
 
     private FileFrames() {}
 
@@ -55,29 +45,28 @@ final class FileFrames {
         return out.finish();
     }
 
-    /** Hands over each undamaged block of the frame at a position, with where the block lies. */
-    static Scanned scan(PageReader in, Disk.File file, long id, int position, int limit, ObjIntConsumer<Block> blocks)
-            throws IOException {
+    /** The length of the blocks of the file's frame at a position, or -1 if no sound header of one lies there. */
+    static int lengthAt(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
         byte[] header = in.read(file, position, HEADER_BYTES, limit);
-        if (!Bytes.isIntact(header)
-                || Bytes.getLong(header, FILE_AT) != id
-                || Bytes.getInt(header, POSITION_AT) != position) {
-            return new Scanned(position + PageWriter.PAGE_BYTES, false, false);
-        }
+        return Bytes.isIntact(header)
+                        && Bytes.getLong(header, FILE_AT) == id
+                        && Bytes.getInt(header, POSITION_AT) == position
+                ? Bytes.getInt(header, LENGTH_AT)
+                : -1;
+    }
+
+    /** The position that follows the frame at a position, or -1 if any part of that frame is damaged. */
+    static int check(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
         int bodyAt = position + HEADER_BYTES;
-        int length = Bytes.getInt(header, LENGTH_AT);
-        byte[] body = in.read(file, bodyAt, Math.clamp(limit - bodyAt, 0, length), limit);
-        int goodBytes = 0;
-        for (int at = 0; body.length - at >= Block.HEADER_BYTES; ) {
-            Block block = Block.parse(body, at, body.length);
-            if (block != null) {
-                blocks.accept(block, bodyAt + at);
-                goodBytes += block.size();
-            }
-            // Most damage spares the size, and then the blocks that follow are saved.
-            int size = Bytes.getInt(body, at + BLOCK_SIZE_AT);
-            at = size >= Block.HEADER_BYTES && size <= body.length - at ? at + size : body.length;
+        int length = lengthAt(in, file, id, position, limit);
+        if (length < 0 || length > limit - bodyAt) {
+            return -1;
         }
-        return new Scanned(PageWriter.roundUp(bodyAt + body.length), true, goodBytes == length);
+        try {
+            Block.split(in.read(file, bodyAt, length, limit));
+            return PageWriter.roundUp(bodyAt + length);
+        } catch (Failure damaged) {
+            return -1;
+        }
     }
 }

@@ -27,18 +27,33 @@ import org.jspecify.annotations.Nullable;
  * @param grouped whether the blocks lie in segment order
  */
 record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) {
+    /** Positions fit 31 bits, with room to round them up. */
+    static final int MAX_FILE_BYTES = 2000 << 20;
+
     private static final int MAGIC = 0x534C424B; // "SLBK"
     private static final int VERSION = 1;
     private static final int HEADER_BYTES = 33;
     private static final int EXTENT_BYTES = 40;
+
+    record Header(long id, int framesEnd, int summaryAt, int extents, boolean grouped) {
+        boolean isClosed() {
+            return summaryAt != 0;
+        }
+    }
 
     /** Marks a file as begun, without syncing. */
     static void begin(PageWriter out, Disk.File file, long id) throws IOException {
         new FileIndex(id, 0, false, List.of()).writeHeader(out, file, 0);
     }
 
-    /** Returns null unless the file was closed and its header and summary are undamaged. */
-    static @Nullable FileIndex read(PageReader in, Disk.File file, long id) throws IOException {
+    /** Whether a file of another name starts as a data file does. */
+    static boolean isDataFile(Disk.File file) throws IOException {
+        ByteBuffer start = ByteBuffer.allocate(Bytes.CRC_BYTES + Integer.BYTES);
+        return file.salvage(0, start) && start.getInt(Bytes.CRC_BYTES) == MAGIC;
+    }
+
+    /** Returns null if the header is damaged, or was never written. */
+    static @Nullable Header header(PageReader in, Disk.File file, long id) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(in.read(file, 0, HEADER_BYTES, 0)).position(Bytes.CRC_BYTES);
         if (!Bytes.isIntact(header.array()) || header.getInt() != MAGIC) {
             return null;
@@ -48,20 +63,25 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             throw new IOException(
                     DataFile.nameOf(id) + " has format " + version + ", and this release reads " + VERSION);
         }
-        boolean ours = header.getLong() == id;
-        int framesEnd = header.getInt();
-        int summaryAt = header.getInt();
-        int count = header.getInt();
-        long summaryBytes = Bytes.CRC_BYTES + (long) count * EXTENT_BYTES;
-        if (!ours || summaryAt == 0 || summaryAt + summaryBytes > file.size()) {
+        return new Header(header.getLong(), header.getInt(), header.getInt(), header.getInt(), header.get() != 0);
+    }
+
+    /** Returns null unless the file was closed and its header and summary are undamaged. */
+    static @Nullable FileIndex read(PageReader in, Disk.File file, long id) throws IOException {
+        Header header = header(in, file, id);
+        if (header == null || header.id() != id || !header.isClosed()) {
             return null;
         }
-        ByteBuffer summary =
-                ByteBuffer.wrap(in.read(file, summaryAt, (int) summaryBytes, 0)).position(Bytes.CRC_BYTES);
+        long summaryBytes = Bytes.CRC_BYTES + (long) header.extents() * EXTENT_BYTES;
+        if (header.summaryAt() + summaryBytes > file.size()) {
+            return null;
+        }
+        ByteBuffer summary = ByteBuffer.wrap(in.read(file, header.summaryAt(), (int) summaryBytes, 0))
+                .position(Bytes.CRC_BYTES);
         if (!Bytes.isIntact(summary.array())) {
             return null;
         }
-        List<Extent> extents = new ArrayList<>(count);
+        List<Extent> extents = new ArrayList<>(header.extents());
         while (summary.hasRemaining()) {
             SegmentId segment = new SegmentId(summary.getInt(), summary.getInt(), summary.getInt());
             Extent extent = new Extent(id, segment, summary.getLong());
@@ -71,7 +91,7 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             extent.movedToDisk(summary.getInt());
             extents.add(extent);
         }
-        return new FileIndex(id, framesEnd, header.get() != 0, extents);
+        return new FileIndex(id, header.framesEnd(), header.grouped(), extents);
     }
 
     /** Returns an extent's runs, or null if their list is damaged. */
@@ -80,7 +100,9 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             return extent.runs;
         }
         byte[] list = in.read(file, extent.indexAt, listBytes(extent), 0);
-        return Bytes.isIntact(list) ? Arrays.copyOfRange(list, Bytes.CRC_BYTES, list.length) : null;
+        byte[] runs = Arrays.copyOfRange(list, Bytes.CRC_BYTES, list.length);
+        // A misdirected write can put another extent's sound list here.
+        return Bytes.isIntact(list) && Extent.offsetOf(runs, 0) == extent.from ? runs : null;
     }
 
     /** Closes a file durably. It only reads the extents: their owner calls {@link #releaseRuns} afterwards. */

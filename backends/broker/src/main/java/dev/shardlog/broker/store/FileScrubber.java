@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Reads every file from end to end, round and round, at a limited rate and past the page cache. It only marks a bad
- * file: the {@link Regrouper} then learns which blocks are lost.
+ * file: the {@link Salvager} then learns which blocks are lost.
  */
 final class FileScrubber {
     private static final int STEP_BYTES = 1 << 20;
@@ -54,7 +54,7 @@ final class FileScrubber {
     }
 
     private void step(DataFile file, int from, int framesEnd) {
-        if (file.damaged || file.extents.isEmpty()) {
+        if (!file.isSound() || file.extents.isEmpty()) {
             nextFile();
             return;
         }
@@ -77,14 +77,16 @@ final class FileScrubber {
 
     private Step check(long id, int from, int framesEnd, boolean indexed) throws IOException {
         try (Disk.File file = disk.openDirect(DataFile.nameOf(id))) {
+            long unreadableBefore = in.unreadableLoads();
             int position = from;
             boolean sound = true;
             while (sound && position < Math.min(framesEnd, from + STEP_BYTES)) {
-                FileFrames.Scanned frame = FileFrames.scan(in, file, id, position, framesEnd, (block, at) -> {});
-                sound = frame.whole();
-                position = frame.next();
+                int next = FileFrames.check(in, file, id, position, framesEnd);
+                sound = next >= 0;
+                position = Math.max(position, next);
             }
-            return new Step(position, sound && (position < framesEnd || !indexed || indexIsSound(file, id)));
+            sound = sound && (position < framesEnd || !indexed || indexIsSound(file, id));
+            return new Step(position, sound && in.unreadableLoads() == unreadableBefore);
         }
     }
 

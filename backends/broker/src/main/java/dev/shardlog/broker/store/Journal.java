@@ -10,6 +10,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -178,7 +179,11 @@ final class Journal {
     private Opened open(PageWriter out, long id, @Nullable String spare) throws IOException {
         String name = DataFile.nameOf(id);
         if (spare != null) {
-            disk.rename(spare, name);
+            try {
+                disk.rename(spare, name);
+            } catch (NoSuchFileException missing) {
+                // It held nothing, and a new file does as well.
+            }
         }
         Disk.File handle = disk.openDirect(name);
         try {
@@ -196,7 +201,7 @@ final class Journal {
         DataFile file = closing.file();
         boolean holdsSpace = loop.hasElapsed(file.bornNs, tuning.settle())
                 && (file.isWasteful() || file.extents.isEmpty() || file.sizeBytes > 2L * file.framesEnd);
-        if (file.framesEnd < tuning.fileBytes() && !file.damaged && !holdsSpace) {
+        if (file.framesEnd < tuning.fileBytes() && file.isSound() && !holdsSpace) {
             return;
         }
         current = null;

@@ -5,11 +5,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a file in whole, aligned pages, and serves neighbouring requests from one read. It belongs to one worker. */
+/**
+ * Reads a file in whole, aligned pages, and serves neighbouring requests from one read. A sector that cannot be read
+ * gives zeros, and so fails a checksum like any other damage. It belongs to one worker.
+ */
 final class PageReader {
     private final ByteBuffer buffer;
     private Disk.@Nullable File loaded;
     private long bufferAt;
+    private long unreadableLoads;
 
     PageReader(int ioBytes) {
         buffer = PageWriter.alignedBuffer(ioBytes);
@@ -51,6 +55,11 @@ final class PageReader {
         }
     }
 
+    /** Rises whenever a read meets a sector that cannot be read. */
+    long unreadableLoads() {
+        return unreadableLoads;
+    }
+
     private boolean holds(Disk.File file, long position) {
         return file.equals(loaded) && position >= bufferAt && position < bufferAt + buffer.limit();
     }
@@ -59,7 +68,7 @@ final class PageReader {
         loaded = file;
         bufferAt = from - from % PageWriter.PAGE_BYTES;
         buffer.clear().limit(PageWriter.roundUp((int) Math.min(to - bufferAt, buffer.capacity())));
-        file.read(bufferAt, buffer);
+        unreadableLoads += file.salvage(bufferAt, buffer) ? 0 : 1;
         buffer.flip();
     }
 }

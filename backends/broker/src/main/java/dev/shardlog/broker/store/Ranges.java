@@ -54,6 +54,11 @@ public record Ranges(List<Span> spans) {
         return offset;
     }
 
+    /** The offset that follows the last one in the set, or 0. */
+    public long end() {
+        return spans.isEmpty() ? 0 : spans.getLast().to();
+    }
+
     public Ranges plus(Ranges other) {
         return new Ranges(Stream.concat(spans.stream(), other.spans.stream()).toList());
     }

@@ -3,6 +3,7 @@ package dev.shardlog.broker.store;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
@@ -72,21 +73,21 @@ final class Regrouper {
                 deadBytes >= Math.min(space.usableBytes(), catalog.sum(file -> file.framesEnd) / TOLERATED_WASTE);
         catalog.files().values().stream()
                 .filter(file -> isDue(file, reclaims))
-                .min(Comparator.comparing((DataFile file) -> !file.damaged)
+                .min(Comparator.comparing(DataFile::isSound)
                         .thenComparingLong(file -> -file.deadBytes)
                         .thenComparingLong(file -> file.bornNs))
-                .ifPresent(file -> rewrite(isAged(file) && !file.damaged ? withNext(file) : List.of(file)));
+                .ifPresent(file -> rewrite(isAged(file) && file.isSound() ? withNext(file) : List.of(file)));
     }
 
     private boolean isDue(DataFile file, boolean reclaims) {
-        return isClosedAndLiving(file)
-                && (file.damaged
+        return canBeRewritten(file)
+                && (!file.isSound()
                         || isAged(file)
                         || (reclaims && loop.hasElapsed(file.shrunkNs, tuning.settle()) && file.isWasteful()));
     }
 
-    private static boolean isClosedAndLiving(DataFile file) {
-        return !file.open && !file.extents.isEmpty();
+    private static boolean canBeRewritten(DataFile file) {
+        return !file.open && !file.extents.isEmpty() && !file.mustBeKept();
     }
 
     private boolean isAged(DataFile file) {
@@ -98,7 +99,7 @@ final class Regrouper {
         List<DataFile> merged = new ArrayList<>(List.of(aged));
         long roomBytes = Math.min(MAX_MERGED_BYTES, space.usableBytes() / 4) - aged.framesEnd;
         for (DataFile file : catalog.files().values().stream()
-                .filter(file -> !file.grouped && isClosedAndLiving(file) && file.id != aged.id)
+                .filter(file -> !file.grouped && canBeRewritten(file) && file.id != aged.id)
                 .sorted(Comparator.comparingLong(file -> file.bornNs))
                 .limit(MAX_MERGED_FILES - 1)
                 .toList()) {
@@ -112,7 +113,11 @@ final class Regrouper {
 
     private void rewrite(List<DataFile> sources) {
         busy = true;
-        sources.forEach(source -> source.pins++);
+        sources.forEach(source -> {
+            source.pins++;
+            source.rewriting = true;
+        });
+        boolean distrusts = catalog.damageFound() > 0;
         Copy copy = new Copy(
                 loop.random().nextLong(),
                 sources.stream()
@@ -124,27 +129,33 @@ final class Regrouper {
         loop.when(
                 inSteps(new Preload(sources.size() > 1 ? sources : List.of())::step)
                         .thenCompose(loaded -> inSteps(copy::step))
-                        .thenCompose(copied -> worker.run(copy::finish)),
+                        .thenCompose(copied -> inSteps(() -> copy.readBack(distrusts)))
+                        .thenCompose(checked -> worker.run(copy::finish)),
                 sizeBytes -> {
-                    copy.damage.forEach(catalog::markDamaged);
                     space.grow(catalog.add(copy.index(), 0), sizeBytes);
                     // The journal takes spares one by one, so they are not all given up at once.
                     long spareFromNs = loop.nowNs();
                     for (DataFile source : sources) {
                         catalog.empty(source);
-                        source.pins--;
+                        release(source);
                         source.shrunkNs = spareFromNs;
                         spareFromNs += tuning.settle().toNanos() / 2;
                     }
                     busy = false;
                     tend();
                 },
-                diskFull -> {
-                    sources.forEach(source -> source.pins--);
+                fullOrDamaged -> {
+                    copy.damage.forEach(catalog::markDamaged);
+                    sources.forEach(Regrouper::release);
                     loop.detach(worker.run(copy::discard)
                             .thenCompose(done -> loop.sleep(tuning.settle()))
                             .thenRun(() -> busy = false));
                 });
+    }
+
+    private static void release(DataFile source) {
+        source.pins--;
+        source.rewriting = false;
     }
 
     private CompletableFuture<Done> inSteps(Callable<Boolean> step) {
@@ -189,6 +200,7 @@ final class Regrouper {
         private final List<Extent> extents = new ArrayList<>();
         private final ExtentBuilder builder;
         private int framesEnd = FileFrames.FIRST_AT;
+        private int checkedTo = FileFrames.FIRST_AT;
 
         Copy(long id, List<Extent> sources) {
             this.id = id;
@@ -200,7 +212,7 @@ final class Regrouper {
             return new FileIndex(id, framesEnd, true, extents);
         }
 
-        /** Copies one frame's worth, and says whether more is left. */
+        /** Copies one frame's worth, and says whether more is left. Damage ends the copy: it would lack something. */
         boolean step() throws IOException {
             List<Gather.Job> jobs = new ArrayList<>();
             for (long bytes = 0; bytes < STEP_BYTES && !left.isEmpty(); ) {
@@ -214,6 +226,9 @@ final class Regrouper {
                 damage.addAll(results.get(job).damage());
                 keepRest(jobs.get(job).wants().getFirst(), results.get(job));
             }
+            if (!damage.isEmpty()) {
+                throw Failure.unknown("a file that was being rewritten is damaged");
+            }
             int position = framesEnd + FileFrames.HEADER_BYTES;
             for (Block block : blocks) {
                 builder.add(block, position);
@@ -223,6 +238,21 @@ final class Regrouper {
                 framesEnd = FileFrames.write(out, file, id, framesEnd, List.of(Block.join(blocks)));
             }
             return !left.isEmpty();
+        }
+
+        /**
+         * Checks that a frame has reached the disk, and says whether more are left. Reading all of it back would add
+         * half to the cost of merging, so that is for a disk that has shown damage; otherwise its header does.
+         */
+        boolean readBack(boolean whole) throws IOException {
+            try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
+                int length = FileFrames.lengthAt(in, file, id, checkedTo, 0);
+                if (length < 0 || (whole && FileFrames.check(in, file, id, checkedTo, framesEnd) < 0)) {
+                    throw Failure.unknown("a rewritten file does not read back");
+                }
+                checkedTo = PageWriter.roundUp(checkedTo + FileFrames.HEADER_BYTES + length);
+                return checkedTo < framesEnd;
+            }
         }
 
         long finish() throws IOException {
@@ -245,9 +275,6 @@ final class Regrouper {
             long reached = result.blocks().isEmpty()
                     ? want.from()
                     : result.blocks().getLast().nextOffset();
-            for (Gather.Damage found : result.damage()) {
-                reached = Math.max(reached, found.offsets().spans().getLast().to());
-            }
             if (reached < want.to()) {
                 left.addFirst(new Gather.Want(want.extent(), reached, want.to(), false));
             }

@@ -128,7 +128,7 @@ final class Space {
 
     private boolean isSpare(DataFile file) {
         return file.isUnused()
-                && !file.damaged
+                && file.isSound()
                 && file.sizeBytes >= tuning.fileBytes() / 2
                 && file.sizeBytes <= 2L * tuning.fileBytes();
     }

@@ -11,19 +11,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Learns what a folder holds. It reads only the summaries of closed files, and scans and closes the others. */
 final class Startup {
-    /** How a file was found. */
-    enum State {
-        SOUND,
-        /** Only its last frame is incomplete, as a crash in mid-write leaves it. */
-        TORN,
-        /** A frame that was synced is bad, since a later one was begun. */
-        DAMAGED
-    }
-
-    record Found(FileIndex index, long sizeBytes, State state) {}
+    /** @param scan null if the file is sound */
+    record Found(FileIndex index, long sizeBytes, @Nullable FileScan scan) {}
 
     /** A full disk has thousands of files, and each costs two small reads that the disk can overlap with others. */
     private static final int LANES = 8;
@@ -39,8 +32,9 @@ final class Startup {
     }
 
     static CompletableFuture<List<Found>> load(Loop loop, Disk disk, int ioBytes) {
+        long unusedId = loop.random().nextLong();
         return loop.worker("startup")
-                .run(disk::list)
+                .run(() -> list(disk, unusedId))
                 .thenCompose(names -> Futures.all(IntStream.range(0, LANES)
                         .mapToObj(lane -> {
                             List<String> share =
@@ -65,37 +59,37 @@ final class Startup {
             long id = HexFormat.fromHexDigitsToLong(parts.group(1));
             try (Disk.File file = disk.open(name)) {
                 FileIndex index = FileIndex.read(in, file, id);
-                found.add(index == null ? scan(file, id) : new Found(index, file.size(), State.SOUND));
+                found.add(index == null ? scan(file, id) : new Found(index, file.size(), null));
             }
         }
         disk.syncFolder();
         return found;
     }
 
+    private static List<String> list(Disk disk, long unusedId) throws IOException {
+        long id = unusedId;
+        for (String name : Receipts.namesOn(disk)) {
+            Receipts.rescueBlocks(disk, name, id++);
+        }
+        return disk.list();
+    }
+
+    /** Only a sound file is closed. The index would overwrite whatever follows the last frame that can be read now. */
     private Found scan(Disk.File file, long id) throws IOException {
         // After a crash of the process alone, blocks can be read that are not on the disk yet.
         file.sync();
-        List<Extent> extents = new ArrayList<>();
-        ExtentBuilder builder = new ExtentBuilder(id, extents::add);
-        int size = Math.toIntExact(file.size());
-        int framesEnd = FileFrames.FIRST_AT;
-        State state = State.SOUND;
-        for (int position = framesEnd; position < size; ) {
-            FileFrames.Scanned frame = FileFrames.scan(in, file, id, position, size, builder::add);
-            if (frame.found()) {
-                boolean followsBad = state != State.SOUND || position != framesEnd;
-                state = followsBad ? State.DAMAGED : frame.whole() ? State.SOUND : State.TORN;
-                framesEnd = frame.next();
-            }
-            position = frame.next();
+        FileScan scan = new FileScan(in, id);
+        scan.step(file, Integer.MAX_VALUE);
+        FileIndex index = scan.index();
+        if (scan.verdict() != FileScan.Verdict.SOUND) {
+            return new Found(index, file.size(), scan);
         }
-        FileIndex index = new FileIndex(id, framesEnd, false, extents);
         try {
             index.write(out, file);
             index.releaseRuns();
         } catch (Failure diskFull) {
             // The runs stay in memory, so a broker with a full disk still starts, serves and frees space.
         }
-        return new Found(index, file.size(), state);
+        return new Found(index, file.size(), null);
     }
 }

@@ -8,5 +8,8 @@
  *
  * <p>In the background, {@code Space} recycles or deletes files that hold nothing, the {@code Regrouper} rewrites those
  * that are old, wasteful or damaged, and the {@code FileScrubber} looks for damage.
+ *
+ * <p>The {@code Salvager} runs a {@code FileScan} over each damaged file, to learn which blocks are really lost.
+ * {@code Receipts} let the next run notice blocks that have vanished without trace.
  */
 package dev.shardlog.broker.store;

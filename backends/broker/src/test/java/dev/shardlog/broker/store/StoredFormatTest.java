@@ -1,5 +1,6 @@
 package dev.shardlog.broker.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,16 @@ class StoredFormatTest {
         /** Counts the blocks that come back. Each must come back exactly, or be refused as unknown. */
         long countReadable(List<Block> blocks) {
             return blocks.stream().filter(this::isReadable).count();
+        }
+
+        long countOnDisk(List<Block> blocks) {
+            List<String> files = disk.list().stream()
+                    .map(name -> new String(disk.peek(name), ISO_8859_1))
+                    .toList();
+            return blocks.stream()
+                    .map(block -> new String(Block.join(List.of(block)), ISO_8859_1))
+                    .filter(block -> files.stream().anyMatch(file -> file.contains(block)))
+                    .count();
         }
 
         private boolean isReadable(Block block) {
@@ -134,7 +145,11 @@ class StoredFormatTest {
         if (random.nextBoolean()) {
             bench.restart();
         }
+        long beforeSalvage = bench.countReadable(blocks);
+        bench.world.runFor(Duration.ofSeconds(10));
         long readable = bench.countReadable(blocks);
+        assertThat(readable).isGreaterThanOrEqualTo(beforeSalvage).isEqualTo(bench.countOnDisk(blocks));
+        bench.store.releaseSalvaged();
         bench.world.runFor(Duration.ofSeconds(10));
 
         assertThat(bench.countReadable(blocks)).isEqualTo(readable);

@@ -1,0 +1,151 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.runtime.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds every sound block in a file, without its index and whatever has happened to the bytes around. A block says what
+ * it is and all its copies are equal, so one counts wherever it lies: behind a bad frame header, in a file that has
+ * another's name, or left over from the file's earlier life. It belongs to one worker.
+ */
+final class FileScan {
+    /** What the frames show, from best to worst. */
+    enum Verdict {
+        SOUND,
+        /** The last frame is incomplete, or blocks lie outside the file's own frames. A crash leaves both. */
+        UNTIDY,
+        /** Something that was synced is bad. */
+        DAMAGED
+    }
+
+    /** How many positions are tried for each read while looking for the start of a block. */
+    private static final int WINDOW_BYTES = 128;
+
+    private final PageReader in;
+    private final long id;
+    private final List<Extent> extents = new ArrayList<>();
+    private final ExtentBuilder builder;
+    private Verdict verdict = Verdict.SOUND;
+    private boolean metUnreadable;
+    private long idInHeader;
+    private int limit;
+    private int page;
+    private int searchedTo;
+    private int framesEnd = FileFrames.FIRST_AT;
+    private int blocksEnd = FileFrames.FIRST_AT;
+    private boolean lastFrameIsWhole = true;
+
+    FileScan(PageReader in, long id) {
+        this.in = in;
+        this.id = id;
+        this.idInHeader = id;
+        this.builder = new ExtentBuilder(id, extents::add);
+    }
+
+    /** Scans about this many more bytes, and says whether any are left. */
+    boolean step(Disk.File file, int bytes) throws IOException {
+        long unreadableBefore = in.unreadableLoads();
+        if (page == 0) {
+            readHeader(file);
+        }
+        for (long until = Math.min(limit, (long) page + bytes); page < until; ) {
+            int length = FileFrames.lengthAt(in, file, id, page, limit);
+            if (length >= 0) {
+                scanFrame(file, length);
+            } else {
+                if (search(file, page, page + PageWriter.PAGE_BYTES, limit) > 0) {
+                    worsen(Verdict.UNTIDY);
+                }
+                page += PageWriter.PAGE_BYTES;
+            }
+        }
+        if (in.unreadableLoads() > unreadableBefore) {
+            metUnreadable = true;
+            worsen(Verdict.DAMAGED);
+        }
+        return page < limit;
+    }
+
+    FileIndex index() {
+        return new FileIndex(id, Math.max(framesEnd, PageWriter.roundUp(blocksEnd)), false, extents);
+    }
+
+    Verdict verdict() {
+        return verdict;
+    }
+
+    /** Whether a sector could not be read. That may pass, so a later scan may find more. */
+    boolean metUnreadable() {
+        return metUnreadable;
+    }
+
+    /** The file that this one says it is. */
+    long idInHeader() {
+        return idInHeader;
+    }
+
+    private void readHeader(Disk.File file) throws IOException {
+        limit = (int) Math.min(file.size(), FileIndex.MAX_FILE_BYTES);
+        FileIndex.Header header = FileIndex.header(in, file, id);
+        if (header != null) {
+            idInHeader = header.id();
+            if (header.id() == id && header.isClosed()) {
+                // A closed file is scanned only because some part of it has failed a check.
+                worsen(Verdict.DAMAGED);
+                limit = Math.min(limit, header.framesEnd());
+            }
+        }
+        page = FileFrames.FIRST_AT;
+    }
+
+    private void scanFrame(Disk.File file, int length) throws IOException {
+        if (!lastFrameIsWhole || page != framesEnd) {
+            // A frame is begun only when the one before it is synced.
+            worsen(Verdict.DAMAGED);
+        }
+        int bodyAt = page + FileFrames.HEADER_BYTES;
+        int end = (int) Math.min(limit, (long) bodyAt + length);
+        lastFrameIsWhole = search(file, bodyAt, end, end) == length;
+        if (!lastFrameIsWhole) {
+            worsen(Verdict.UNTIDY);
+        }
+        framesEnd = PageWriter.roundUp(Math.max(bodyAt, end));
+        page = framesEnd;
+    }
+
+    /** Takes the sound blocks that start from {@code from} up to {@code to} and end by {@code end}. Gives their bytes. */
+    private int search(Disk.File file, int from, int to, int end) throws IOException {
+        int found = 0;
+        int at = Math.max(from, searchedTo);
+        while (at < to) {
+            int tries = Math.min(WINDOW_BYTES, to - at);
+            byte[] window = in.read(file, at, tries + Block.HEADER_BYTES, limit);
+            int skipped = 0;
+            while (skipped < tries && Block.claimedSize(window, skipped, end - at - skipped) == 0) {
+                skipped++;
+            }
+            at += skipped;
+            if (skipped < tries) {
+                int size = Block.claimedSize(window, skipped, end - at);
+                Block block = Block.parse(in.read(file, at, size, limit), 0, size);
+                if (block == null) {
+                    at++;
+                } else {
+                    builder.add(block, at);
+                    found += size;
+                    at += size;
+                    blocksEnd = at;
+                }
+            }
+        }
+        searchedTo = at;
+        return found;
+    }
+
+    private void worsen(Verdict seen) {
+        verdict = seen.compareTo(verdict) > 0 ? seen : verdict;
+    }
+}

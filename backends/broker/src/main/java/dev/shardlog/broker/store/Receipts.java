@@ -1,0 +1,258 @@
+package dev.shardlog.broker.store;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Wire;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a broker's next run tell "I have lost that" from "I never had that". The metadata knows the length of an ended
+ * segment, but an open one's last blocks could vanish with a file and leave no trace. So two small files say which
+ * offsets of open segments have been synced here, and whether this disk began empty.
+ *
+ * <pre>
+ * | crc 4 | {@link Contents}, as CBOR |      or no bytes, when there is nothing to say
+ * </pre>
+ *
+ * No append waits for them, so they lag: by 50 ms, or by a second after a power loss. They never claim too much. One
+ * file is overwritten while the other is at rest and synced, and they change places at each sync.
+ */
+public final class Receipts {
+    private static final List<String> NAMES = List.of("receipts-a", "receipts-b");
+
+    private static final Duration WRITE_GAP = Duration.ofMillis(50);
+    private static final Duration SYNC_EVERY = Duration.ofSeconds(1);
+
+    /** They are written afresh after this many syncs even if nothing has changed, which undoes any rot. */
+    private static final int REFRESH_EVERY = 15;
+
+    private static final int MAX_BYTES = 16 << 20;
+    private static final int MAX_RUNS = 64;
+
+    record Synced(SegmentId segment, Ranges offsets) {}
+
+    record Contents(List<Long> runsSinceEmpty, List<Synced> synced) {
+        static final Contents NOTHING = new Contents(List.of(), List.of());
+    }
+
+    private final Loop loop;
+    private final Disk disk;
+    private final BlockStore store;
+    private final Predicate<SegmentId> isOpen;
+    private final Supplier<Collection<SegmentId>> appendedTo;
+    private final Worker worker;
+    private final Trigger write;
+    private final Map<SegmentId, Ranges> inherited = new TreeMap<>();
+    private final @Nullable Contents[] durable = new Contents[NAMES.size()];
+    private List<Long> runsSinceEmpty = List.of();
+    private int slot;
+    private int syncs;
+    private boolean syncIsDue;
+    private boolean writeIsDue;
+    private boolean busy;
+
+    /** @param appendedTo the open segments that this run has taken appends for */
+    public Receipts(
+            Loop loop,
+            Disk disk,
+            BlockStore store,
+            Predicate<SegmentId> isOpen,
+            Supplier<Collection<SegmentId>> appendedTo) {
+        this.loop = loop;
+        this.disk = disk;
+        this.store = store;
+        this.isOpen = isOpen;
+        this.appendedTo = appendedTo;
+        this.worker = loop.worker("receipts");
+        this.write = new Trigger(loop, WRITE_GAP, this::write);
+    }
+
+    /** Tells the store what earlier runs had. It must complete before this run stores a block or answers a seal. */
+    public CompletableFuture<Done> start(long incarnation) {
+        return worker.run(this::load).thenCompose(found -> {
+            for (Contents contents : found) {
+                for (Synced synced : contents.synced()) {
+                    inherited.merge(synced.segment(), synced.offsets(), Ranges::plus);
+                    store.expect(synced.segment(), synced.offsets());
+                }
+            }
+            List<Long> runs = found.stream()
+                    .flatMap(contents -> contents.runsSinceEmpty().stream())
+                    .toList();
+            if (!runs.isEmpty() || (found.isEmpty() && store.isEmpty())) {
+                runsSinceEmpty = Stream.concat(Stream.of(incarnation), runs.stream())
+                        .distinct()
+                        .limit(MAX_RUNS)
+                        .toList();
+            }
+            Contents first = contents();
+            return worker.run(() -> create(first)).handle((created, diskFull) -> {
+                loop.every(SYNC_EVERY, this::sync);
+                return Done.DONE;
+            });
+        });
+    }
+
+    /** If this disk began empty while segments may have been open, the runs that it has served since; else none. */
+    public List<Long> runsSinceEmpty() {
+        return runsSinceEmpty;
+    }
+
+    /**
+     * Where a segment's offsets begin to be unaccounted for: this run began with damage of unknown extent, and the
+     * receipts end here. {@link Long#MAX_VALUE} if there was no such damage.
+     */
+    public long unsureFrom(SegmentId segment) {
+        return store.beganDamaged()
+                ? inherited.getOrDefault(segment, Ranges.NONE).end()
+                : Long.MAX_VALUE;
+    }
+
+    /** Called when blocks have been synced. */
+    public void update() {
+        write.request();
+    }
+
+    /** Called while no segment is open that names an earlier run of this broker. */
+    public void forgetEarlierRuns() {
+        runsSinceEmpty = List.of();
+    }
+
+    private void sync() {
+        if (++syncs % REFRESH_EVERY == 0) {
+            Arrays.fill(durable, null);
+        }
+        syncIsDue = true;
+        write.request();
+    }
+
+    private void write() {
+        writeIsDue = busy;
+        if (busy) {
+            return;
+        }
+        Contents contents = contents();
+        boolean andSync = syncIsDue;
+        int target = slot;
+        syncIsDue = false;
+        slot = andSync ? 1 - slot : slot;
+        if (contents.equals(durable[target])) {
+            return;
+        }
+        durable[target] = null;
+        busy = true;
+        long unusedId = loop.random().nextLong();
+        String name = NAMES.get(target);
+        CompletableFuture<Done> stored = worker.run(() -> rescueBlocks(disk, name, unusedId))
+                .thenCompose(rescued -> {
+                    if (rescued) {
+                        store.adopt(unusedId);
+                    }
+                    return worker.run(() -> store(name, contents, andSync));
+                });
+        loop.after(stored.thenRun(() -> durable[target] = andSync ? contents : null), () -> {
+            busy = false;
+            if (writeIsDue) {
+                write.request();
+            }
+        });
+    }
+
+    static List<String> namesOn(Disk disk) throws IOException {
+        return disk.names().stream().filter(NAMES::contains).sorted().toList();
+    }
+
+    /** If a data file has come to bear a receipt's name, it gets the name of {@code id} rather than be overwritten. */
+    static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            boolean holdsBlocks = FileIndex.isDataFile(file);
+            if (holdsBlocks) {
+                disk.rename(name, DataFile.nameOf(id));
+                disk.syncFolder();
+            }
+            return holdsBlocks;
+        }
+    }
+
+    private Contents contents() {
+        inherited.keySet().removeIf(isOpen.negate());
+        // What earlier runs wrote is passed on unchanged, so that a restart forgets nothing.
+        Map<SegmentId, Ranges> synced = new TreeMap<>(inherited);
+        appendedTo.get().forEach(segment -> synced.put(segment, store.heldOrDamaged(segment)));
+        return new Contents(
+                runsSinceEmpty,
+                synced.entrySet().stream()
+                        .filter(entry -> !entry.getValue().isEmpty())
+                        .map(entry -> new Synced(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    /** Gives what each sound file says. */
+    private List<Contents> load() throws IOException {
+        List<Contents> found = new ArrayList<>();
+        for (String name : namesOn(disk)) {
+            try (Disk.File file = disk.open(name)) {
+                byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
+                file.read(0, ByteBuffer.wrap(bytes));
+                if (bytes.length == 0) {
+                    found.add(Contents.NOTHING);
+                } else if (bytes.length > Bytes.CRC_BYTES && Bytes.isIntact(bytes)) {
+                    found.add(Wire.decode(Arrays.copyOfRange(bytes, Bytes.CRC_BYTES, bytes.length), Contents.class));
+                }
+            } catch (Failure unreadable) {
+                // Like one that fails its checksum, it says nothing, and is about to be replaced.
+            }
+        }
+        return found;
+    }
+
+    /** Each is replaced whole: a file that a crash left empty would say that the disk has lost nothing. */
+    private Done create(Contents contents) throws IOException {
+        for (String name : NAMES) {
+            disk.replace(name, encode(contents));
+        }
+        return Done.DONE;
+    }
+
+    private Done store(String name, Contents contents, boolean andSync) throws IOException {
+        byte[] bytes = encode(contents);
+        try (Disk.File file = disk.open(name)) {
+            file.write(0, ByteBuffer.wrap(bytes));
+            file.truncate(bytes.length);
+            if (andSync) {
+                file.sync();
+            }
+        }
+        return Done.DONE;
+    }
+
+    private static byte[] encode(Contents contents) {
+        if (contents.equals(Contents.NOTHING)) {
+            return new byte[0];
+        }
+        byte[] cbor = Wire.encode(contents);
+        return Bytes.stamp(ByteBuffer.allocate(Bytes.CRC_BYTES + cbor.length)
+                .putInt(0)
+                .put(cbor)
+                .array());
+    }
+}
