@@ -195,7 +195,7 @@ class BrokerChaosTest {
                                     end(writer, length);
                                 }
                             },
-                            scene.client("S")::fail);
+                            failure -> assertThat(recovering).doesNotContain(writer));
         }
 
         private void end(TestAppender writer, long length) {
