@@ -1,37 +1,41 @@
 package dev.shardlog.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.shardlog.host.FolderDisk;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * A node's data folder, held against other processes and other nodes. An empty or absent one is accepted: what that
  * means is for the role to decide.
  *
  * <pre>
- * lock    locked while a process uses the folder
- * owner   "shardlog 1 CLUSTER NODE": the folder's format, and whose it is
- * state/  the role's files
+ * lock               locked while a process uses the folder
+ * owner, owner.copy  the {@link FolderLabel}
+ * state/             the role's files
  * </pre>
  */
 public final class DataFolder implements AutoCloseable {
-    private static final String OWNER_FILE = "owner";
+    private static final Duration SCRUB_EVERY = Duration.ofSeconds(20);
 
     private final Path folder;
     private final FileChannel lock;
+    private final FolderLabel label;
 
-    private DataFolder(Path folder, FileChannel lock) {
+    private DataFolder(Path folder, FileChannel lock, FolderLabel label) {
         this.folder = folder;
         this.lock = lock;
+        this.label = label;
     }
 
     public static DataFolder claim(Path folder, NodeConfig node) throws IOException {
@@ -41,19 +45,28 @@ public final class DataFolder implements AutoCloseable {
             if (lock.tryLock() == null) {
                 throw Failure.conflict("another process is using " + folder);
             }
-            String owner = "shardlog 1 " + node.cluster() + " " + node.name();
-            if (!Files.exists(folder.resolve(OWNER_FILE))) {
-                top.replace(OWNER_FILE, (owner + "\n").getBytes(UTF_8));
-            }
-            String found = new String(Files.readAllBytes(folder.resolve(OWNER_FILE)), UTF_8).strip();
-            if (!found.equals(owner)) {
-                throw Failure.conflict(folder + " belongs to '" + found + "', and this node is '" + owner + "'");
-            }
-            return new DataFolder(folder, lock);
+            FolderLabel label = new FolderLabel(top, folder.toString(), node.cluster(), node.name());
+            label.claim();
+            return new DataFolder(folder, lock, label);
         } catch (IOException | Failure refused) {
             lock.close();
             throw refused;
         }
+    }
+
+    /** Keeps mending the label, so that its two copies do not rot one after the other. Call it on the loop. */
+    void scrub(Loop loop) {
+        scrub(loop, loop.worker("label"));
+    }
+
+    private void scrub(Loop loop, Worker worker) {
+        loop.after(
+                loop.sleep(SCRUB_EVERY)
+                        .thenCompose(woken -> worker.run(() -> {
+                            label.mend();
+                            return Done.DONE;
+                        })),
+                () -> scrub(loop, worker));
     }
 
     /** The folder of the role's files. */

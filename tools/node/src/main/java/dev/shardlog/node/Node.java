@@ -60,6 +60,7 @@ public final class Node implements AutoCloseable {
     private void watchDisk(Host host, Path folder) throws IOException {
         Disk scratch = new FolderDisk(folder);
         host.loop().execute(() -> diskMonitor.start(host.loop(), scratch, config.role() != Role.INDEXER));
+        host.loop().execute(() -> data.scrub(host.loop()));
     }
 
     DiskMonitor diskMonitor() {

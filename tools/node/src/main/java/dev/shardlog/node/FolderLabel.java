@@ -1,0 +1,106 @@
+package dev.shardlog.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Failure;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says whose a data folder is. There are two copies, so that either mends the other.
+ *
+ * <pre>
+ * shardlog 1 CLUSTER NODE     the folder's format, and whose it is
+ * crc32c 1a2b3c4d             of the first line. Up to 0.2.0 there was one copy, without this line
+ * </pre>
+ */
+final class FolderLabel {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
+    private static final List<String> NAMES = List.of("owner", "owner.copy");
+    private static final int MAX_BYTES = 4096;
+
+    private final Disk disk;
+    private final String folder;
+    private final String owner;
+
+    /** @param folder what to call it in messages */
+    FolderLabel(Disk disk, String folder, String cluster, String node) {
+        this.disk = disk;
+        this.folder = folder;
+        this.owner = "shardlog 1 " + cluster + " " + node;
+    }
+
+    /** Labels a folder that has no label. Refuses one that is another node's, or that cannot be shown to be ours. */
+    void claim() throws IOException {
+        List<String> found = new ArrayList<>();
+        for (String name : NAMES) {
+            if (disk.names().contains(name)) {
+                found.add(read(name));
+            }
+        }
+        for (String label : found) {
+            String named = firstLine(label);
+            if (!named.equals(owner) && label.equals(labelOf(named))) {
+                throw Failure.conflict(folder + " belongs to '" + named + "', and this node is '" + owner + "'");
+            }
+        }
+        if (!found.isEmpty() && found.stream().map(FolderLabel::firstLine).noneMatch(owner::equals)) {
+            throw Failure.conflict("the label of " + folder
+                    + " has no sound checksum, so it is damaged or another node's."
+                    + " It reads '" + firstLine(found.getFirst()).replaceAll("\\P{Print}+", "?")
+                    + "', and this node is '"
+                    + owner + "'. If the folder is this node's, delete its files " + String.join(" and ", NAMES));
+        }
+        mend();
+    }
+
+    /** Rewrites each copy that is missing, old or damaged. */
+    void mend() throws IOException {
+        for (String name : NAMES) {
+            String label = read(name);
+            if (!label.equals(labelOf(owner))) {
+                if (!label.isEmpty() && !label.equals(owner + "\n")) {
+                    LOG.warn("{}/{} is damaged, and is written afresh", folder, name);
+                }
+                write(name);
+            }
+        }
+    }
+
+    /** A full disk must not keep a node from starting, and freeing space. */
+    private void write(String name) throws IOException {
+        try {
+            disk.replace(name, labelOf(owner).getBytes(UTF_8));
+        } catch (Failure diskFull) {
+            LOG.warn("{}/{} cannot be written yet: {}", folder, name, diskFull.getMessage());
+        }
+    }
+
+    /** Gives nothing for a copy that is missing. */
+    private String read(String name) throws IOException {
+        if (!disk.names().contains(name)) {
+            return "";
+        }
+        try (Disk.File file = disk.open(name)) {
+            ByteBuffer bytes = ByteBuffer.allocate(MAX_BYTES);
+            file.salvage(0, bytes);
+            return new String(bytes.array(), 0, bytes.position(), UTF_8);
+        }
+    }
+
+    private static String firstLine(String label) {
+        return label.lines().findFirst().orElse("");
+    }
+
+    private static String labelOf(String owner) {
+        byte[] line = owner.getBytes(UTF_8);
+        return owner + "\ncrc32c " + HexFormat.of().toHexDigits(Bytes.crc32c(line, 0, line.length)) + "\n";
+    }
+}
