@@ -36,9 +36,12 @@ record BrokerPeers(Loop loop, Network network, Registry registry) {
 
     /** The holders that are neither lost nor leaving. */
     List<Holder> staying(List<Holder> holders) {
-        return holders.stream()
-                .filter(holder -> !(find(holder.name()) instanceof Server server && server.isRetiring()))
-                .toList();
+        return holders.stream().filter(holder -> !isRetiring(holder.name())).toList();
+    }
+
+    private boolean isRetiring(String name) {
+        Server server = find(name);
+        return server != null && server.isRetiring();
     }
 
     boolean hasRetiring(Placement placement) {

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
@@ -13,7 +14,13 @@ public sealed interface ChainCommand extends Command {
     record Extend(List<Link> links, List<SegmentId> checkpointed) implements ChainCommand {
         @Override
         public void applyTo(Draft draft) {
-            links.forEach(link -> draft.changeChain(link.next().id().shard(), chain -> chain.link(link)));
+            links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> {
+                Chain linked = shard.chain().link(link);
+                // A writer proposes a link until it commits, so one that never may is made to take the shard over.
+                return Roster.wroteToDeparted(draft, link.next().placement()) && !linked.equals(shard.chain())
+                        ? shard.ownedBy(shard.owner())
+                        : shard.with(linked);
+            }));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
         }
     }

@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
@@ -119,6 +120,13 @@ public record ClusterState(
                         .anyMatch(segment -> segment.backend().equals(backend));
     }
 
+    /** The segments, open or ended, that have a server among their holders. */
+    public Stream<Segment> segmentsOn(String server) {
+        return shards.stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.placement().names(server));
+    }
+
     /** Whether a node has been dismissed, and may still be needed. */
     public boolean isLeaving(String name) {
         return members.containsKey(name) && !settings.expected().containsKey(name) && !hasLeft(name);
@@ -129,6 +137,7 @@ public record ClusterState(
         Member member = members.get(name);
         return member != null
                 && member.liveness() == Liveness.LOST
+                && !member.retained()
                 && !settings.expected().containsKey(name);
     }
 

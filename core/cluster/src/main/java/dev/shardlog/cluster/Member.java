@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Address;
  * @param backend the backend that a broker or an object-log service belongs to; otherwise empty
  * @param http the base URL of a writer or an indexer; otherwise empty
  * @param format the highest format level that its release knows; 0 for 0.2.0 and earlier
+ * @param retained whether a broker that is both removed and lost has yet to be let go, so that it may still come back
  */
 public record Member(
         String name,
@@ -19,7 +20,8 @@ public record Member(
         String http,
         long incarnation,
         Liveness liveness,
-        int format) {
+        int format,
+        boolean retained) {
     /** One whose format {@link Membership} will fill in. */
     public Member(
             String name,
@@ -30,7 +32,7 @@ public record Member(
             String http,
             long incarnation,
             Liveness liveness) {
-        this(name, role, zone, backend, address, http, incarnation, liveness, 0);
+        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false);
     }
 
     public boolean up() {
@@ -38,10 +40,14 @@ public record Member(
     }
 
     public Member with(long run, Liveness now) {
-        return new Member(name, role, zone, backend, address, http, run, now, format);
+        return new Member(name, role, zone, backend, address, http, run, now, format, false);
     }
 
     Member knowing(int highestFormat) {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat);
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained);
+    }
+
+    Member retain() {
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true);
     }
 }

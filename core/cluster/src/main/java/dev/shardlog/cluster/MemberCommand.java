@@ -38,6 +38,7 @@ public sealed interface MemberCommand extends Command {
             Member member = draft.before.members().get(name);
             if (member != null && member.incarnation() == incarnation && member.liveness() != Liveness.LOST) {
                 draft.members().put(name, member.with(incarnation, liveness));
+                Roster.retainIfLost(draft, name);
                 draft.note(0, "declared " + name + " " + liveness.name().toLowerCase(Locale.ROOT));
                 if (member.role() == Role.WRITER) {
                     Ownership.adoptOrphans(draft);
@@ -56,6 +57,20 @@ public sealed interface MemberCommand extends Command {
                 draft.note(0, "removed " + name);
             }
             Ownership.adoptOrphans(draft);
+        }
+    }
+
+    /** The coordinator lets a dismissed broker go, unless some segment names it. */
+    @WireName("LetGo")
+    record LetGo(String name) implements MemberCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Member member = draft.before.members().get(name);
+            if (member != null
+                    && draft.before.isLeaving(name)
+                    && draft.before.segmentsOn(name).findAny().isEmpty()) {
+                draft.members().put(name, member.with(member.incarnation(), Liveness.LOST));
+            }
         }
     }
 

@@ -1,11 +1,14 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 
 /** The rules by which nodes become part of the cluster, and stop being part of it. */
 final class Roster {
     private static final int LEAST_BROKERS = 3;
+    private static final int LEAST_MEMBERS = 3;
 
     private Roster() {}
 
@@ -37,6 +40,33 @@ final class Roster {
         }
     }
 
+    /**
+     * Any other node has left once it is both dismissed and lost. A broker may have the last copy of something, so its
+     * name stays open to it until no segment needs it.
+     */
+    static void retainIfLost(Draft draft, String name) {
+        Member member = draft.members().get(name);
+        if (member != null
+                && member.role() == Role.BROKER
+                && member.liveness() == Liveness.LOST
+                && !draft.settings.expected().containsKey(name)
+                && !draft.replaysOldLog()) {
+            draft.members().put(name, member.retain());
+        }
+    }
+
+    /** Whether blocks were sent to a broker that has left since. They must not become part of the log. */
+    static boolean wroteToDeparted(Draft draft, Placement placement) {
+        return !draft.replaysOldLog()
+                && placement.holders().stream().anyMatch(holder -> {
+                    Member member = draft.before.members().get(holder.name());
+                    return holder.incarnation() != 0
+                            && member != null
+                            && member.role() == Role.BROKER
+                            && draft.before.hasLeft(holder.name());
+                });
+    }
+
     /** Stops expecting a node, unless the cluster could not do without it. */
     static void dismiss(Draft draft, String name) {
         ClusterState state = draft.before;
@@ -49,11 +79,16 @@ final class Roster {
             return;
         }
         draft.settings = draft.settings.expecting(expected -> expected.remove(name));
+        retainIfLost(draft, name);
         List<String> others = draft.settings.expected(role);
         switch (role) {
             case METADATA -> {
                 if (member != null && member.up()) {
                     throw Failure.conflict(name + " is running; stop it, and take it off the members' lists, first");
+                }
+                if (others.size() < LEAST_MEMBERS && !draft.replaysOldLog()) {
+                    throw Failure.conflict("the metadata store needs " + LEAST_MEMBERS + " members; put another in "
+                            + name + "'s place on the members' lists first, or start it again with an empty disk");
                 }
             }
             case OBJECT_STORE ->

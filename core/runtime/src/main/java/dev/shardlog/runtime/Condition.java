@@ -20,9 +20,6 @@ public record Condition(String waitingFor, Map<String, Long> figures, List<Strin
     /** What new writes may still fill on that disk; 0 while they are refused. */
     public static final String FREE_BYTES = "free_bytes";
 
-    /** The newest version of the metadata as of which a broker has held its copy of every ended segment. */
-    public static final String WHOLE_AS_OF_VERSION = "whole_as_of_version";
-
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 

@@ -91,17 +91,16 @@ public final class Coordinator {
     private void startPlacing(Presence presence, Drainer drainer) {
         Duty balancing = new Duty(new Balancer(loop)::plan);
         Duty endingDrains = new Duty(Drainer::finish);
-        Departures leavers = new Departures();
-        Duty departures = new Duty(state -> leavers.plan(state, conditions));
+        Duty departures = new Duty(Departures::plan);
         Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         loop.every(TICK, () -> {
             balancing.run();
             drainer.run();
             endingDrains.run();
-            if (hasNodesToMove()) {
+            departures.run();
+            if (new ReplicaMover(metadata.state()).hasWork()) {
                 loop.detach(metadata.conditions().thenAccept(latest -> {
                     conditions = latest;
-                    departures.run();
                     replicas.run();
                 }));
             }
@@ -123,14 +122,13 @@ public final class Coordinator {
     }
 
     private String waitingFor(Drainer drainer) {
+        List<String> departures = Departures.progress(metadata.state());
+        if (!departures.isEmpty()) {
+            return String.join(", ", departures);
+        }
         if (!Balancer.isEven(metadata.state())) {
             return "an even spread of shards";
         }
-        return hasNodesToMove() ? "work to move off removed nodes, or onto new ones" : drainer.trouble();
-    }
-
-    private boolean hasNodesToMove() {
-        ClusterState state = metadata.state();
-        return state.members().keySet().stream().anyMatch(state::isLeaving) || new ReplicaMover(state).hasWork();
+        return new ReplicaMover(metadata.state()).hasWork() ? "partitions to move between indexers" : drainer.trouble();
     }
 }

@@ -8,59 +8,61 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.runtime.Condition;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Lets a dismissed node go once nothing depends on it. */
+/** Lets a dismissed node go once nothing depends on it. Others move its work: this only watches. */
 final class Departures {
-    /** For each broker that is leaving, a state in which all of its segments had ended. */
-    private final Map<String, ClusterState> lastUsed = new TreeMap<>();
+    private Departures() {}
 
-    Optional<Command> plan(ClusterState state, Map<String, Condition> conditions) {
-        lastUsed.entrySet()
-                .removeIf(
-                        used -> !state.isLeaving(used.getKey()) || isUsedSince(used.getKey(), used.getValue(), state));
-        return state.members().values().stream()
-                .filter(member -> state.isLeaving(member.name()) && !isNeeded(member, state, conditions))
+    static Optional<Command> plan(ClusterState state) {
+        return leaving(state)
+                .filter(member -> burden(member, state).isEmpty())
                 .findFirst()
-                .map(member -> new MemberCommand.Judge(member.name(), member.incarnation(), Liveness.LOST));
+                .map(member -> member.role() == Role.BROKER
+                        ? new MemberCommand.LetGo(member.name())
+                        : new MemberCommand.Judge(member.name(), member.incarnation(), Liveness.LOST));
     }
 
-    private boolean isNeeded(Member member, ClusterState state, Map<String, Condition> conditions) {
-        for (Shard shard : state.shards()) {
-            Segment open = shard.chain().open();
-            if (shard.owner().equals(member.name())
-                    || shard.replicas().contains(member.name())
-                    || (open != null && open.placement().names(member.name()))) {
-                return true;
-            }
-        }
-        if (member.role() != Role.BROKER || !state.isInUse(member.backend())) {
-            return false;
-        }
-        // It may hold the only other copy of something, until its peers are whole as of the end of its last segment.
-        // One that is down may only have paused, and giving up on it is for an operator to declare.
-        long version = lastUsed.computeIfAbsent(member.name(), name -> state).version();
-        return state.members(Role.BROKER).stream()
-                .filter(peer -> peer.backend().equals(member.backend()) && !state.isLeaving(peer.name()))
-                .filter(peer -> peer.liveness() != Liveness.LOST)
-                .anyMatch(peer ->
-                        !peer.up() || !isWhole(conditions.getOrDefault(peer.name(), Condition.STARTING), version));
+    /** What each node that is leaving has yet to hand over, in words for an operator. */
+    static List<String> progress(ClusterState state) {
+        return leaving(state)
+                .map(member -> member.name()
+                        + burden(member, state).map(" to hand over "::concat).orElse(" to leave"))
+                .toList();
     }
 
-    private static boolean isWhole(Condition condition, long version) {
-        return condition.ready() && condition.figures().getOrDefault(Condition.WHOLE_AS_OF_VERSION, 0L) >= version;
+    private static Stream<Member> leaving(ClusterState state) {
+        return state.members().values().stream().filter(member -> state.isLeaving(member.name()));
     }
 
-    /** A writer with a stale view can still put a segment on a broker that is leaving. */
-    private static boolean isUsedSince(String broker, ClusterState earlier, ClusterState state) {
-        return state.shards().stream().anyMatch(shard -> {
-            Segment last = earlier.shard(shard.number()).chain().open();
-            return shard.chain().segments().reversed().stream()
-                    .takeWhile(segment -> last == null || segment.id().compareTo(last.id()) > 0)
-                    .anyMatch(segment -> segment.placement().names(broker));
-        });
+    private static Optional<String> burden(Member member, ClusterState state) {
+        String name = member.name();
+        return switch (member.role()) {
+            case BROKER -> counted(state.segmentsOn(name).count(), "segments");
+            case WRITER -> counted(shards(state, shard -> shard.owner().equals(name)), "shards");
+            case INDEXER -> counted(shards(state, shard -> shard.replicas().contains(name)), "shards");
+            case OBJECT_LOG -> counted(shards(state, shard -> isOpenOn(shard, name)), "shards");
+            case COORDINATOR ->
+                state.members(Role.COORDINATOR).stream().anyMatch(other -> other.up() && !state.isLeaving(other.name()))
+                        ? Optional.empty()
+                        : Optional.of("its duties to a coordinator that is up");
+            case METADATA, OBJECT_STORE -> Optional.empty();
+        };
+    }
+
+    private static boolean isOpenOn(Shard shard, String server) {
+        Segment open = shard.chain().open();
+        return open != null && open.placement().names(server);
+    }
+
+    private static long shards(ClusterState state, Predicate<Shard> test) {
+        return state.shards().stream().filter(test).count();
+    }
+
+    private static Optional<String> counted(long count, String things) {
+        return count == 0 ? Optional.empty() : Optional.of(count + " " + things);
     }
 }

@@ -44,22 +44,32 @@ final class ReplicaMover {
         return crowded().map(partition -> shrink(partition, conditions)).orElseGet(this::grow);
     }
 
+    /** A partition that has all the replicas that it will keep, and more. */
     private Optional<Shard> crowded() {
         return partitions.stream()
-                .filter(partition -> partition.replicas().size() > copies())
+                .filter(partition -> partition.replicas().size() > copies()
+                        && kept(partition).size() >= copies())
                 .findFirst();
     }
 
+    private List<String> kept(Shard partition) {
+        return partition.replicas().stream().filter(staying::contains).toList();
+    }
+
+    /** A replica that runs goes only when all that are kept can stand in for it. For a dead one, one of them will do. */
     private Optional<Command> shrink(Shard partition, Map<String, Condition> conditions) {
         List<String> replicas = partition.replicas();
         String surplus = replicas.stream()
                 .filter(name -> !staying.contains(name))
-                .findFirst()
+                .min(Comparator.comparing(this::isUp))
                 .orElseGet(() ->
                         Collections.max(replicas.subList(0, replicas.size() - 1), Comparator.comparingInt(this::load)));
+        long caughtUp = kept(partition).stream()
+                .filter(name -> !name.equals(surplus) && hasCaughtUp(name, conditions))
+                .count();
         List<String> rest =
                 replicas.stream().filter(name -> !name.equals(surplus)).toList();
-        return hasCaughtUp(rest.getLast(), conditions) || surplus.equals(replicas.getLast())
+        return caughtUp >= (isUp(surplus) ? copies() : 1)
                 ? Optional.of(new MemberCommand.Replicate(partition.number(), replicas, rest))
                 : Optional.empty();
     }
@@ -83,10 +93,8 @@ final class ReplicaMover {
                     .filter(name -> !replicas.contains(name))
                     .findFirst();
             if (newcomer.isPresent()
-                    && (replicas.size() < copies()
-                            || replicas.stream()
-                                    .anyMatch(name ->
-                                            !staying.contains(name) || load(name) > load(newcomer.get()) + 1))) {
+                    && (kept(partition).size() < copies()
+                            || replicas.stream().anyMatch(name -> load(name) > load(newcomer.get()) + 1))) {
                 List<String> grown =
                         Stream.concat(replicas.stream(), newcomer.stream()).toList();
                 return Optional.of(new MemberCommand.Replicate(partition.number(), replicas, grown));
