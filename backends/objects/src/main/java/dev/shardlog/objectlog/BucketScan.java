@@ -58,7 +58,7 @@ final class BucketScan {
         this.catalog = new ObjectIndex(incarnation);
         this.watermarks = new Watermarks(loop, store, incarnation);
         this.refreshing = new SharedChore(loop, this::list);
-        this.searching = new SharedChore(loop, () -> scan(new HashMap<>()));
+        this.searching = new SharedChore(loop, this::scan);
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
     }
 
@@ -91,7 +91,7 @@ final class BucketScan {
 
     CompletableFuture<Done> raiseWatermark() {
         long stored = catalog.highestSequence();
-        return scan(new HashMap<>())
+        return scan()
                 .thenCompose(
                         unlisted -> watermarks.raise(stored, unlisted.isEmpty() ? Long.MAX_VALUE : unlisted.first()));
     }
@@ -99,7 +99,9 @@ final class BucketScan {
     /** Fences the incarnation and then finds its objects, once for all its segments. */
     CompletableFuture<Long> recoverTail(SegmentId segment) {
         if (recovery == null || recovery.isCompletedExceptionally()) {
-            recovery = fences.raise(catalog.incarnation()).thenCompose(done -> scan(sinceFence));
+            recovery = fences.raise(catalog.incarnation())
+                    .thenCombine(watermarks.list(), (done, watermark) -> watermark)
+                    .thenCompose(watermark -> scanFrom(watermark, sinceFence));
         }
         return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
                 .thenApply(done -> provedTail(segment));
@@ -129,16 +131,16 @@ final class BucketScan {
                         .map(Map.Entry::getValue);
     }
 
+    private CompletableFuture<NavigableSet<Long>> scan() {
+        return watermarks.list().thenCompose(watermark -> scanFrom(watermark, new HashMap<>()));
+    }
+
     /** Gives the objects that only gets have found. It starts again if cleanup may have made new gaps meanwhile. */
-    private CompletableFuture<NavigableSet<Long>> scan(Map<Long, Boolean> answers) {
-        return watermarks
-                .list()
-                .thenCompose(watermark -> list().thenCompose(
-                                listed -> GapSearch.run(watermark, listed, sequence -> exists(sequence, answers)))
-                        .thenCompose(unlisted -> watermarks
-                                .list()
-                                .thenCompose(
-                                        after -> after.equals(watermark) ? completedFuture(unlisted) : scan(answers))));
+    private CompletableFuture<NavigableSet<Long>> scanFrom(long watermark, Map<Long, Boolean> answers) {
+        return list().thenCompose(listed -> GapSearch.run(watermark, listed, sequence -> exists(sequence, answers)))
+                .thenCompose(unlisted -> watermarks
+                        .list()
+                        .thenCompose(now -> now == watermark ? completedFuture(unlisted) : scanFrom(now, answers)));
     }
 
     private CompletableFuture<Boolean> exists(long sequence, Map<Long, Boolean> answers) {
