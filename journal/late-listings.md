@@ -23,7 +23,8 @@ Only the last was built. The others were rejected by reasoning.
 
 ## What it costs
 
-A recovery makes 32 more GETs, at once, and two more listings: 44 GETs in place of 12 for 520 objects (`CostTest`). What that adds to a takeover on S3 was not measured.
+A recovery makes 32 more GETs, at once, and two more listings: 44 GETs in place of 12 for 520 objects (`CostTest`). In the simulator at S3's speed,
+over 200 seeds with 14 to 18 s of writes each, finding a dead service's tail took p50 465 ms and p99 717 ms, against 315 and 630 at 4c78113.
 An append gains no request. With the change `LatencyTest` gave p50 104 ms and p99 164 ms for two services, and 101 and 190 for nine. A watermark is raised only when garbage
 lies above the last one.
 

@@ -91,8 +91,7 @@ final class BucketScan {
 
     CompletableFuture<Done> raiseWatermark() {
         long stored = catalog.highestSequence();
-        return scan()
-                .thenCompose(
+        return scan().thenCompose(
                         unlisted -> watermarks.raise(stored, unlisted.isEmpty() ? Long.MAX_VALUE : unlisted.first()));
     }
 
