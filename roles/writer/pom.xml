@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.shardlog</groupId>
-      <artifactId>shardlog-cluster</artifactId>
+      <artifactId>shardlog-documents</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>

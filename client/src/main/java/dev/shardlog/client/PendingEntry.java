@@ -2,7 +2,10 @@ package dev.shardlog.client;
 
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +20,22 @@ final class PendingEntry {
     /** Whether it needs no more sending. An audit keeps it unsettled after its first answer. */
     boolean settled;
 
+    /** The last version of the aliases by which it was refused as stale. */
+    long staleAt = -1;
+
+    /** Why its last attempt failed. */
+    @Nullable
+    Failure setback;
+
     private final Part first;
     private Part last;
     private Entry entry;
     private int bytes;
     private boolean open = true;
     private boolean acknowledged;
+    /** How many copies have been sent, and not turned away before they had a position. */
+    private int copiesAbroad;
+
     private long position;
     private long timestamp;
 
@@ -58,6 +71,35 @@ final class PendingEntry {
 
     int bytes() {
         return bytes;
+    }
+
+    /** The number of the last call that it has writes of. */
+    long lastCall() {
+        return last.submission().number;
+    }
+
+    void sent() {
+        copiesAbroad++;
+    }
+
+    void turnedAway() {
+        copiesAbroad--;
+    }
+
+    /** Whether a copy that has had no ack may be in the log, or may still get there. */
+    boolean mayLand() {
+        return !acknowledged && copiesAbroad > 0;
+    }
+
+    /** Hands each call its writes. The entry is not sent again. */
+    void dissolve(BiConsumer<Part, List<Write>> taker) {
+        settled = true;
+        List<Write> writes = entry.writes();
+        int from = 0;
+        for (Part part = first; part != null; part = part.next) {
+            taker.accept(part, writes.subList(from, from + part.count));
+            from += part.count;
+        }
     }
 
     boolean isAcknowledged() {

@@ -3,6 +3,7 @@ package dev.shardlog.client;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
@@ -13,13 +14,13 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Appends writes exactly once. Within a shard, they are logged in the order of the calls. Any thread may call, without
- * waiting for earlier calls to finish.
+ * waiting for earlier calls to finish. A write may name an alias, and then goes to its write index.
  *
  * <p>Futures complete on the client's own thread, so what follows them must not block. A future fails with a
  * {@link Failure}:
  *
  * <ul>
- *   <li>{@code INVALID}, {@code TOO_LARGE} or {@code OVERLOADED}: none of the call's writes was sent, and the producer
+ *   <li>{@code INVALID}, {@code TOO_LARGE} or {@code OVERLOADED}: none of the call's writes is in the log, and the producer
  *       goes on.
  *   <li>Anything else: the producer has failed for good, because it ran out of patience or was closed. Its
  *       unacknowledged writes may or may not be in the log, but none is there twice, and in each shard they are a prefix
@@ -31,13 +32,15 @@ public final class Producer implements AutoCloseable {
 
     private final Loop loop;
     private final Router router;
+    private final Dispatcher dispatcher;
     private final Flow flow;
     private final AtomicLong bufferedBytes = new AtomicLong();
 
     public Producer(Loop loop, Router router, ProducerOptions options) {
         this.loop = loop;
         this.router = router;
-        this.flow = new Flow(options);
+        this.dispatcher = new Dispatcher(loop, router, options);
+        this.flow = dispatcher.flow;
     }
 
     /** Completes when every write is durable, with one ack for each, in order. */
@@ -46,27 +49,41 @@ public final class Producer implements AutoCloseable {
     }
 
     public CompletableFuture<List<Ack>> append(List<Write> writes, AckListener listener) {
-        Submission submission;
         try {
             WriteRules.check(writes);
-            submission = router.submit(writes, listener);
-            reserve(submission.bytes);
+            return submit(writes, listener);
         } catch (Failure refusal) {
             return failedFuture(refusal);
         }
+    }
+
+    /** Encodes on the caller's thread, by the aliases that are known now. */
+    private CompletableFuture<List<Ack>> submit(List<Write> writes, AckListener listener) {
+        Aliases aliases = router.aliases();
+        Write[] resolved = writes.toArray(Write[]::new);
+        boolean whole = true;
+        for (int place = 0; place < resolved.length && !aliases.byName().isEmpty(); place++) {
+            String index = aliases.indexOf(resolved[place].index());
+            whole &= index != null;
+            resolved[place] = index == null ? resolved[place] : resolved[place].to(index);
+        }
+        Aliases resolvedBy = whole ? aliases : null;
+        Submission submission = new Submission(writes, listener);
+        List<Submission.Part> parts = submission.split(resolved, router.shards());
+        long bytes = reserve(parts);
         // The caller's copy completes after the buffer is freed, and cancelling it cannot free the buffer early.
         CompletableFuture<List<Ack>> result = new CompletableFuture<>();
         loop.when(
                 submission.result,
                 acks -> {
-                    bufferedBytes.addAndGet(-submission.bytes);
+                    bufferedBytes.addAndGet(-bytes);
                     result.complete(acks);
                 },
                 failure -> {
-                    bufferedBytes.addAndGet(-submission.bytes);
+                    bufferedBytes.addAndGet(-bytes);
                     result.completeExceptionally(failure);
                 });
-        loop.execute(() -> enqueue(submission));
+        loop.execute(() -> dispatcher.add(submission, parts, resolvedBy));
         return result;
     }
 
@@ -94,10 +111,15 @@ public final class Producer implements AutoCloseable {
         return flow.failure() != null;
     }
 
-    private void reserve(long bytes) {
+    /** Returns how many bytes it took. */
+    private long reserve(List<Submission.Part> parts) {
         Failure failure = flow.failure();
         if (failure != null) {
             throw failure;
+        }
+        long bytes = 0;
+        for (Submission.Part part : parts) {
+            bytes += part.bytes;
         }
         long buffered = bufferedBytes.addAndGet(bytes);
         if (buffered > flow.options.bufferBytes() && buffered > bytes) {
@@ -106,17 +128,6 @@ public final class Producer implements AutoCloseable {
                     Failure.Kind.OVERLOADED,
                     "the producer's buffer of " + flow.options.bufferBytes() + " bytes is full");
         }
-    }
-
-    private void enqueue(Submission submission) {
-        Failure failure = flow.failure();
-        if (failure != null) {
-            submission.result.completeExceptionally(failure);
-            return;
-        }
-        long nowNs = loop.nowNs();
-        for (Submission.Part part : submission.parts) {
-            flow.lane(loop, router, part.shard).add(part, nowNs);
-        }
+        return bytes;
     }
 }

@@ -1,18 +1,22 @@
 package dev.shardlog.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Trigger;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends every lane's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
 public final class Router {
@@ -43,11 +48,9 @@ public final class Router {
 
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
-    private static final ProducerOptions NUMBERED = ProducerOptions.DEFAULT
-            .withTimeout(Duration.ofSeconds(2))
-            .withBackoff(Duration.ofMillis(10), Duration.ofMillis(100), true);
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
-    /** One message. Its entries share a writer and a timeout. */
+    /** One message. Its entries share a writer, a timeout and a version of the aliases. */
     private final class Call {
         final Address writer;
         final Window window;
@@ -66,6 +69,7 @@ public final class Router {
 
         void add(ShardQueue.Attempt attempt) {
             attempts.add(attempt);
+            attempt.shipment().sent();
             bytes += attempt.shipment().bytes();
             window.take(attempt);
         }
@@ -78,7 +82,10 @@ public final class Router {
             timer = loop.schedule(timeout, this::timeOut);
             loop.when(
                     network.call(
-                            writer, new Append(entries.array()), timeout.multipliedBy(LONGEST_TIMEOUTS), this::hear),
+                            writer,
+                            new Append(entries.array(), attempts.getFirst().aliases()),
+                            timeout.multipliedBy(LONGEST_TIMEOUTS),
+                            this::hear),
                     answers -> {
                         hear(answers);
                         finish(Failure.unknown("part of an answer was lost"));
@@ -113,6 +120,9 @@ public final class Router {
                         release(attempt);
                     }
                     attempt.lane().answered(attempt, verdict, answers.position(i), answers.timestamp(i));
+                    if (verdict == Verdict.STALE) {
+                        loop.after(catchUp(writer, attempt.aliases()), attempt.lane().flow.listener::stale);
+                    }
                 }
             }
             if (logged) {
@@ -150,7 +160,7 @@ public final class Router {
         }
     }
 
-    private record Target(int writer, Duration timeout) {}
+    private record Target(int writer, Duration timeout, long aliases) {}
 
     private final Loop loop;
     private final Network network;
@@ -160,6 +170,9 @@ public final class Router {
     private final Set<Call> calls = new LinkedHashSet<>();
     private final Map<Address, Window> windows = new LinkedHashMap<>();
     private volatile Routes routes;
+    private volatile Aliases aliases = Aliases.NONE;
+    private CompletableFuture<Done> catchingUp = Done.now();
+    private @Nullable Offload offload;
     private long lastPauseNs;
 
     public Router(Loop loop, Network network, Routes routes) {
@@ -190,58 +203,92 @@ public final class Router {
         windows.values().forEach(window -> waiting.addAll(window.waiting()));
         for (ShardQueue lane : waiting) {
             if (before.epochs()[lane.shard] != latest.epochs()[lane.shard]) {
-                lane.ownerChanged();
+                lane.startOver();
             }
         }
     }
 
+    /** Takes newer aliases. Without this, it fetches them from the first writer that refuses its old ones. */
+    public void update(Aliases latest) {
+        if (latest.version() > aliases.version()) {
+            aliases = latest;
+        }
+    }
+
     /**
-     * Appends one request of a producer that numbers its own, and sends one at a time. It fails transiently after
-     * {@code patience}, and the caller may then send the same request again, through any node.
+     * Logs a request at most once, and ends by its deadline. Its sender may then send it again, through any node. Any thread
+     * may call, and does the encoding.
      */
+    public CompletableFuture<Appended> append(Numbered request) {
+        return completedFuture(request).thenCompose(taken -> new Delivery(loop, this, taken).start());
+    }
+
+    /** Appends for a {@link Numbered.Sender#CLIENT}, and fails unless every write is acknowledged within {@code patience}. */
     public CompletableFuture<List<Ack>> appendNumbered(
             ProducerId producer, long sequence, List<Write> writes, Duration patience) {
-        long startNs = loop.nowNs();
-        try {
-            WriteRules.check(writes);
-        } catch (Failure refusal) {
-            return failedFuture(refusal);
-        }
-        return appendChecked(producer, sequence, writes, left(patience, startNs), (write, ack) -> {});
+        return append(new Numbered(
+                        producer, sequence, writes, loop.nowNs() + patience.toNanos(), Numbered.Sender.CLIENT))
+                .thenApply(Appended::all);
     }
 
-    /** Like {@link #appendNumbered}, for a caller that has checked the writes, and wants each shard's acks as they come. */
-    public CompletableFuture<List<Ack>> appendChecked(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
-        long startNs = loop.nowNs();
-        Submission submission;
-        try {
-            submission = submit(writes, listener);
-        } catch (Failure refusal) {
-            return failedFuture(refusal);
-        }
-        Flow flow = new Flow(NUMBERED);
-        loop.execute(() -> {
-            submission.parts.forEach(part -> flow.lane(loop, this, part.shard).addNumbered(part, producer, sequence));
-            Loop.Timer timer = loop.schedule(
-                    left(patience, startNs),
-                    () -> flow.fail(Failure.retryable("a shard has not acknowledged the request in time")));
-            loop.after(submission.result, timer::cancel);
+    /** Completes once no shard can log a new write by aliases older than {@code version}. */
+    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+        BitSet all = new BitSet();
+        all.set(0, shards());
+        return inquire(new ProducerId(0, 0), all, version, deadlineNs);
+    }
+
+    CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
+            ProducerId producer, BitSet shards, long version, long deadlineNs) {
+        return new Inquiry(loop, network, this, producer, shards, version).run(deadlineNs);
+    }
+
+    /** Any thread may call. */
+    Aliases aliases() {
+        return aliases;
+    }
+
+    CompletableFuture<Done> fetchAliases(Address writer) {
+        return network.call(writer, new Aliases.Lookup(), LOOKUP_TIMEOUT).thenApply(fetched -> {
+            update(fetched);
+            return Done.DONE;
         });
-        return submission.result;
     }
 
-    /** Checking, encoding and the wait for the loop all count, and on a cold node they can take a second. */
-    private Duration left(Duration patience, long startNs) {
-        return Duration.ofNanos(Math.max(0, patience.toNanos() - (loop.nowNs() - startNs)));
+    /** Asks the owner of some shard, since a change of aliases is complete only when every owner knows it. */
+    CompletableFuture<Done> confirmAliases() {
+        int owner = routes.owners()[loop.random().nextInt(shards())];
+        return owner < 0
+                ? failedFuture(Failure.retryable("a shard has no writer yet"))
+                : fetchAliases(routes.writers().get(owner));
     }
 
-    Submission submit(List<Write> writes, AckListener listener) {
+    /** All the entries that are refused together share one fetch. */
+    private CompletableFuture<Done> catchUp(Address writer, long refused) {
+        if (aliases.version() > refused) {
+            return Done.now();
+        }
+        if (catchingUp.isDone()) {
+            catchingUp = fetchAliases(writer);
+        }
+        return catchingUp;
+    }
+
+    /** Any thread may call. */
+    int shards() {
         int shards = routes.shards();
         if (shards == 0) {
             throw Failure.retryable("the cluster's shards are not known yet");
         }
-        return new Submission(writes, shards, listener);
+        return shards;
+    }
+
+    /** Made when it is first needed, which in a Java client it never is. */
+    Offload offload() {
+        if (offload == null) {
+            offload = new Offload(loop);
+        }
+        return offload;
     }
 
     /** Whether anything suggests that the routes may be stale. */
@@ -303,7 +350,7 @@ public final class Router {
         }
         Address writer = current.writers().get(owner);
         Window window = windows.computeIfAbsent(writer, unseen -> new Window(current.shards()));
-        Target target = new Target(owner, lane.flow.options.timeout());
+        Target target = new Target(owner, lane.flow.options.timeout(), lane.flow.aliases.version());
         while (window.admits(lane)) {
             ShardQueue.Attempt attempt = lane.next();
             if (attempt == null) {

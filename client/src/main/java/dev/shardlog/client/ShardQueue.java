@@ -4,11 +4,14 @@ import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +27,9 @@ final class ShardQueue {
      * One sending of an entry.
      *
      * @param round how often the lane had gone back by then; refusals from earlier rounds are old news
+     * @param aliases the version that it is sent with
      */
-    record Attempt(ShardQueue lane, PendingEntry shipment, int round) {}
+    record Attempt(ShardQueue lane, PendingEntry shipment, int round, long aliases) {}
 
     final int shard;
     final Flow flow;
@@ -66,10 +70,11 @@ final class ShardQueue {
     }
 
     /** Takes the only entry of a lane whose caller does the numbering, and sends one request at a time. */
-    void addNumbered(Part part, ProducerId id, long sequence) {
+    PendingEntry addNumbered(Part part, ProducerId id, long sequence) {
         producer = id;
         pipelined = false;
         enqueue(part, sequence, loop.nowNs());
+        return unsent.getLast();
     }
 
     private void enqueue(Part part, long sequence, long nowNs) {
@@ -89,7 +94,7 @@ final class ShardQueue {
         if (!next.isAcknowledged()) {
             flow.countAttempts(next.entry().count());
         }
-        return new Attempt(this, next, round);
+        return new Attempt(this, next, round, flow.aliases.version());
     }
 
     /** Whether it holds anything that is not under way. */
@@ -118,13 +123,19 @@ final class ShardQueue {
         if (attempt.shipment().settled || flow.failure() != null) {
             return;
         }
+        if (verdict != Verdict.LOGGED && verdict != Verdict.MOVED && verdict != Verdict.DELAYED) {
+            attempt.shipment().turnedAway();
+        }
         switch (verdict) {
             case LOGGED -> logged(attempt.shipment(), position, timestamp);
             case CONFLICT ->
                 flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
                         + attempt.shipment().sequence + " from this producer, or the same one with other content"));
-            case EXPIRED ->
-                flow.fail(new Failure(Failure.Kind.GONE, "shard " + shard + " no longer knows this producer"));
+            case EXPIRED -> flow.fail(expired(shard));
+            case STALE -> {
+                attempt.shipment().staleAt = Math.max(attempt.shipment().staleAt, attempt.aliases());
+                failed(attempt, Failure.retryable("shard " + shard + " has later aliases"));
+            }
             case DATED_AHEAD ->
                 flow.fail(Failure.invalid("the producer's id is dated ahead; get one from POST /_log/producers"));
             case TOO_MANY_KEYS ->
@@ -140,6 +151,10 @@ final class ShardQueue {
             case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));
             case DELAYED, OUT_OF_ORDER -> failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
         }
+    }
+
+    static Failure expired(int shard) {
+        return new Failure(Failure.Kind.GONE, "shard " + shard + " no longer knows this producer");
     }
 
     private void logged(PendingEntry shipment, long position, long timestamp) {
@@ -166,14 +181,16 @@ final class ShardQueue {
         } else {
             shipment.acknowledge(position, timestamp);
         }
+        flow.listener.logged(shipment.lastCall());
     }
 
     void failed(Attempt attempt, Failure cause) {
         if (attempt.round() != round || attempt.shipment().settled || flow.failure() != null) {
             return;
         }
+        attempt.shipment().setback = cause;
         ProducerOptions options = flow.options;
-        if (!cause.isTransient() || (!pipelined && cause.kind() == Failure.Kind.OVERLOADED)) {
+        if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
         } else if (loop.hasElapsed(attempt.shipment().queuedNs, options.patience())) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
@@ -187,11 +204,45 @@ final class ShardQueue {
         }
     }
 
-    /** Sends everything again at once: a new owner has none of it in hand. */
-    void ownerChanged() {
+    /** Sends everything again at once, as for a new owner, which has none of it in hand. */
+    void startOver() {
         goBack();
         failures = 0;
         resume();
+    }
+
+    /** Whether it can log nothing more with its flow's aliases. No entry can pass one that was refused. */
+    boolean isDrained() {
+        PendingEntry oldest = oldestUnsettled();
+        return oldest == null || oldest.staleAt == flow.aliases.version();
+    }
+
+    private @Nullable PendingEntry oldestUnsettled() {
+        return Stream.concat(sent.stream(), unsent.stream())
+                .filter(entry -> !entry.settled)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Empties a lane that {@link #isDrained}, and frees the sequences that it had used for that. */
+    void takeBack(BiConsumer<Part, List<Write>> taker) {
+        goBack();
+        for (PendingEntry entry : unsent) {
+            if (!entry.settled) {
+                lastSequence = Math.min(lastSequence, entry.sequence - 1);
+                entry.dissolve(taker);
+            }
+        }
+        unsent.clear();
+        startOver();
+    }
+
+    /** Ends a pause that old aliases have caused. */
+    void aliasesChanged() {
+        PendingEntry oldest = oldestUnsettled();
+        if (oldest != null && oldest.staleAt >= 0) {
+            startOver();
+        }
     }
 
     private void goBack() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,10 +19,12 @@ final class Submission {
         final int shard;
         final int count;
         final int bytes;
-
-        /** The part that follows it in its shipment. */
+        /** The part that follows it in its entry. */
         @Nullable
         Part next;
+
+        /** A shard in the high half and a write's place in the low half, so that sorting groups them and keeps their order. */
+        private final long[] order;
 
         private final int from;
         /** Saves a look into {@link #order}, which by the time of the answer is seldom in the processor's cache. */
@@ -31,13 +32,28 @@ final class Submission {
 
         private @Nullable Entry entry;
 
-        private Part(Entry entry, int from) {
+        private Part(Entry entry, long[] order, int from) {
             this.entry = entry;
             this.shard = entry.shard();
             this.count = entry.count();
             this.bytes = entry.size();
+            this.order = order;
             this.from = from;
-            this.firstPlace = placeOf(from);
+            this.firstPlace = (int) order[from];
+        }
+
+        Submission submission() {
+            return Submission.this;
+        }
+
+        /** The place in the call of one of its writes. */
+        int placeOf(int write) {
+            return write == 0 ? firstPlace : (int) order[from + write];
+        }
+
+        /** Known until the entry is taken. */
+        int checksum() {
+            return requireNonNull(entry).checksum();
         }
 
         /** Called once. The bytes then live no longer than the taker needs them. */
@@ -49,7 +65,7 @@ final class Submission {
 
         void acknowledge(long position, long timestamp) {
             for (int i = 0; i < count; i++) {
-                int place = i == 0 ? firstPlace : placeOf(from + i);
+                int place = placeOf(i);
                 Ack ack = new Ack(shard, position + i, timestamp);
                 acks[place] = ack;
                 listener.acked(place, ack);
@@ -66,47 +82,63 @@ final class Submission {
     }
 
     final CompletableFuture<List<Ack>> result = new CompletableFuture<>();
-    final List<Part> parts = new ArrayList<>();
-    final long bytes;
 
-    /** A shard in the high half and a write's place in the low half, so that sorting groups them and keeps their order. */
-    private final long[] order;
+    /** Its place among its producer's calls. */
+    long number;
 
+    private final String[] names;
     private final Ack[] acks;
     private final AckListener listener;
     private int unacked;
 
-    /** Encodes writes that have passed {@link WriteRules}, on the caller's thread. */
-    Submission(List<Write> writes, int shards, AckListener listener) {
-
+    Submission(List<Write> writes, AckListener listener) {
         this.listener = listener;
+        this.names = new String[writes.size()];
         this.acks = new Ack[writes.size()];
         this.unacked = writes.size();
-        this.order = new long[writes.size()];
-        Write[] indexed = writes.toArray(Write[]::new);
-        Arrays.setAll(order, place -> ((long) indexed[place].shard(shards) << 32) | place);
-        Arrays.sort(order);
-        long size = 0;
-        List<Write> ofShard = new ArrayList<>();
-        for (int i = 0; i < order.length; i++) {
-            ofShard.add(indexed[placeOf(i)]);
-            if (i + 1 == order.length || shardOf(i + 1) != shardOf(i)) {
-                parts.add(new Part(Entry.of(shardOf(i), ofShard), i + 1 - ofShard.size()));
-                size += parts.getLast().bytes;
-                ofShard.clear();
-            }
+        int place = 0;
+        for (Write write : writes) {
+            names[place++] = write.index();
         }
-        this.bytes = size;
         if (writes.isEmpty()) {
             result.complete(List.of());
         }
     }
 
-    private int shardOf(int sorted) {
-        return (int) (order[sorted] >>> 32);
+    /** Encodes writes, by their places in the call, and leaves out the null ones. Any thread may call. */
+    List<Part> split(@Nullable Write[] writes, int shards) {
+        long[] order = new long[writes.length];
+        int count = 0;
+        for (int place = 0; place < writes.length; place++) {
+            Write write = writes[place];
+            if (write != null) {
+                order[count++] = ((long) write.shard(shards) << 32) | place;
+            }
+        }
+        Arrays.sort(order, 0, count);
+        List<Part> parts = new ArrayList<>();
+        List<Write> ofShard = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            int shard = (int) (order[i] >>> 32);
+            ofShard.add(requireNonNull(writes[(int) order[i]]));
+            if (i + 1 == count || order[i + 1] >>> 32 != shard) {
+                parts.add(new Part(Entry.of(shard, ofShard), order, i + 1 - ofShard.size()));
+                ofShard.clear();
+            }
+        }
+        return parts;
     }
 
-    private int placeOf(int sorted) {
-        return (int) order[sorted];
+    int size() {
+        return names.length;
+    }
+
+    /** The index or alias that the caller gave a write. */
+    String nameOf(int place) {
+        return names[place];
+    }
+
+    boolean hasAcks() {
+        return unacked < acks.length;
     }
 }

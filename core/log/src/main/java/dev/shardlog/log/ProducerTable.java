@@ -2,6 +2,7 @@ package dev.shardlog.log;
 
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LastEntries.Last;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.ProducerId;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells new entries from resends in one shard. It covers pending entries too, and a checkpoint leaves those out.
@@ -163,11 +165,15 @@ final class ProducerTable {
         if (original != null) {
             return original.checksum == keyChecksum(entry) ? new Resend(original) : new Refused(Verdict.CONFLICT);
         }
-        // A claim has no date: once it has expired, its key is free again.
-        if (!key.isClaim() && -key.issuedMicros() < now.clusterMicros() - LIFETIME_MICROS) {
+        if (hasExpired(key, now)) {
             return new Refused(Verdict.EXPIRED);
         }
         return keys.size() >= tuning.keys() ? new Refused(Verdict.TOO_MANY_KEYS) : FRESH;
+    }
+
+    /** A claim has no date: once it has expired, its key is free again. */
+    private static boolean hasExpired(ProducerId key, Now now) {
+        return !key.isClaim() && -key.issuedMicros() < now.clusterMicros() - LIFETIME_MICROS;
     }
 
     /** A key has only one entry, so another sequence counts as other content. */
@@ -190,13 +196,18 @@ final class ProducerTable {
         return history.add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
     }
 
-    /** The last sequence that a producer has been given a position for; 0 if none is remembered. */
-    long lastSequence(ProducerId producer, Now now) {
-        if (producer.isKey()) {
-            return keys.find(producer, now) == null ? 0 : 1;
-        }
+    /** A producer's last entry in this shard, or null until that is released. */
+    @Nullable
+    Last lastEntry(int shard, ProducerId producer, long released, Now now) {
         Receipts history = histories.get(producer);
-        return history == null ? 0 : history.lastSequence();
+        Receipt last = producer.isKey() ? keys.find(producer, now) : history == null ? null : history.last();
+        if (last != null) {
+            return last.position < released ? new Last(shard, last.sequence, last.checksum, false) : null;
+        }
+        long atMost = producer.isKey()
+                ? (hasExpired(producer, now) ? 1 : 0)
+                : forgotten.lastSequence(producer.issuedMicros());
+        return new Last(shard, atMost, 0, atMost > 0);
     }
 
     int keyCount() {

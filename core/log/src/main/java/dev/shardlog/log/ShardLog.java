@@ -7,6 +7,7 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
@@ -124,7 +125,13 @@ public final class ShardLog {
     public void offer(Entry entry, Waiter waiter, int place, @Nullable Verdict refusal) {
         require(isWritable(), "entries wait for the first link");
         switch (producers.match(entry, now)) {
-            case ProducerTable.Refused refused -> waiter.refuse(place, refused.verdict());
+            // By later aliases, the same request may have brought other content under this sequence.
+            case ProducerTable.Refused(Verdict verdict) ->
+                waiter.refuse(
+                        place,
+                        verdict == Verdict.CONFLICT && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)
+                                ? refusal
+                                : verdict);
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
                 if (original.position < released) {
@@ -197,9 +204,9 @@ public final class ShardLog {
         producers.tidy(released, clock.now());
     }
 
-    /** The last sequence of a producer that has a position; 0 if the shard remembers none. */
-    public long lastSequence(ProducerId producer) {
-        return producers.lastSequence(producer, clock.now());
+    /** A producer's last entry, or null until that is released. */
+    public LastEntries.@Nullable Last lastEntry(ProducerId producer) {
+        return producers.lastEntry(shard, producer, released, clock.now());
     }
 
     /** How many entries with idempotency keys it remembers. */

@@ -4,9 +4,13 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
-/** Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can. */
+/**
+ * Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can.
+ *
+ * @param aliases the version of {@link Aliases} that the entries' indexes are right for
+ */
 @WireName("writer.append")
-public record Append(byte[] entries) implements Request<Append.Answers>, Request.FromClient {
+public record Append(byte[] entries, long aliases) implements Request<Append.Answers>, Request.FromClient {
     @Override
     public void refuseWhatOnlyNodesMay() {
         Entry.split(entries, 0, entries.length).forEach(Entry::refuseClusterOps);
@@ -31,7 +35,9 @@ public record Append(byte[] entries) implements Request<Append.Answers>, Request
         /** The shard does not know the producer, whose id is dated ahead of the cluster's time. */
         DATED_AHEAD,
         /** The shard or its writer remembers as many idempotency keys as it can. */
-        TOO_MANY_KEYS
+        TOO_MANY_KEYS,
+        /** The writer knows later aliases. The entry is not in the log, and no copy with these or older ones ever will be. */
+        STALE
     }
 
     /**

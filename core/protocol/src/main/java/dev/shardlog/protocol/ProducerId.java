@@ -28,6 +28,11 @@ public record ProducerId(long issuedMicros, long nonce) {
         return new ProducerId(-claimMicros, keyHash);
     }
 
+    /** The id for the rest of a request of which part was logged at {@code loggedMicros}, and the rest is sent elsewhere. */
+    public ProducerId continued(long sequence, long loggedMicros) {
+        return new ProducerId(loggedMicros, (nonce ^ issuedMicros) * 0x9E3779B97F4A7C15L + sequence);
+    }
+
     /** Whether it stands for an idempotency key. Then {@code issuedMicros} is the issue time's negative. */
     public boolean isKey() {
         return issuedMicros < 0;

@@ -33,6 +33,11 @@ public record Write(Op op, String index, String id, byte[] doc, byte[] condition
         return of(Op.DELETE, index, id, NONE);
     }
 
+    /** The same command, on a document of this index. */
+    public Write to(String target) {
+        return target.equals(index) ? this : new Write(op, target, id, doc, conditions);
+    }
+
     /** The shard of a document. Stored data depends on this function, so it never changes. */
     public static int shardOf(String index, String id, int shards) {
         byte[] key = (index + '/' + id).getBytes(UTF_8);

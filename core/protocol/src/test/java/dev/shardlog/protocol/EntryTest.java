@@ -38,13 +38,15 @@ class EntryTest {
     void aClientMayNotLogADropOrAClaimAnywhereInAnAppend() {
         Write plain = Write.upsert("a", "b", "{}");
         byte[] first = bytesOf(Entry.of(0, List.of(plain, Write.delete("a", "c"))));
-        new Append(first).refuseWhatOnlyNodesMay();
+        new Append(first, 0).refuseWhatOnlyNodesMay();
         for (Op op : List.of(Op.DROP, Op.CLAIM)) {
             byte[] second = bytesOf(Entry.of(1, List.of(plain, Write.of(op, "a", "1", new byte[0]))));
-            Append append = new Append(ByteBuffer.allocate(first.length + second.length)
-                    .put(first)
-                    .put(second)
-                    .array());
+            Append append = new Append(
+                    ByteBuffer.allocate(first.length + second.length)
+                            .put(first)
+                            .put(second)
+                            .array(),
+                    0);
             assertThatThrownBy(append::refuseWhatOnlyNodesMay)
                     .hasMessage("only the cluster itself logs a " + op.label());
         }

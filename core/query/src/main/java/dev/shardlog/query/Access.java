@@ -6,7 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.query.Searching.View;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -45,8 +47,17 @@ final class Access {
                 : completedFuture(state);
     }
 
-    /** Falls back on the latest state that this node has, so that an outage of the metadata stops no request. */
-    CompletableFuture<View> view() {
+    /**
+     * The state to search a list of names by. An outage of the metadata stops no search of indexes, which falls back on
+     * the latest state that this node has. An alias may have been swapped since, so its search waits.
+     */
+    CompletableFuture<View> view(String expression) {
+        return view().thenCompose(view -> view.confirmed() || !Names.mayNameAlias(view.state(), expression)
+                ? completedFuture(view)
+                : read(state -> new View(state, true)));
+    }
+
+    private CompletableFuture<View> view() {
         if (!metadata.reachable()) {
             return completedFuture(new View(metadata.state(), false));
         }
@@ -81,6 +92,12 @@ final class Access {
     <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {
         long startNs = loop.nowNs();
         return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, patience), attempt);
+    }
+
+    /** Lets only an error that is no {@link Failure} through. */
+    static Done ignore(Throwable error) {
+        var _ = Failure.of(error);
+        return Done.DONE;
     }
 
     /** For a commit that lost a race, and should be made again from a newer state. */

@@ -10,11 +10,13 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads documents, and tells a gateway what it needs around a write. It lives on a loop, and its calls never throw. */
@@ -25,6 +27,12 @@ public final class DocumentClient {
      * @param index never an alias
      */
     public record Got(String index, @Nullable Document document) {}
+
+    /** Gets documents for one request, in which each alias stands for one index throughout. */
+    public interface Reader {
+        /** It reflects every write acknowledged before the request. {@code name} may be an alias of one index. */
+        CompletableFuture<Got> get(String name, String id);
+    }
 
     final Access access;
 
@@ -40,42 +48,56 @@ public final class DocumentClient {
         this.outcomes = new OutcomeFinder(access, network);
     }
 
-    /** It reflects every write acknowledged before the call. {@code name} may be an alias of one index. */
+    /** A request of one {@link Reader#get}. */
     public CompletableFuture<Got> get(String name, String id) {
-        return access.begin()
-                // A replica knows from the log whether an index is still there, so most gets need no metadata.
-                .thenCompose(state -> Names.isAlias(state, name)
-                        ? completedFuture(new IndexerMessages.Found(false, null, 0))
-                        : gets.get(name, id))
-                .thenCompose(found -> found.indexExists()
-                        ? completedFuture(new Got(name, found.document()))
-                        : resolveAndGet(name, id));
+        return read(List.of(name), reader -> reader.get(name, id));
     }
 
-    private CompletableFuture<Got> resolveAndGet(String name, String id) {
-        return access.persist(() -> access.view().thenCompose(view -> {
-            String index = access.mappings.resolve(view.state(), name).name();
-            return gets.get(index, id).thenApply(found -> {
-                // Either the index has been deleted since, and an alias may stand for another, or it is very new.
-                if (!found.indexExists()) {
-                    throw Failure.retryable("the replica that was asked has no index [" + index + "]");
-                }
-                return new Got(index, found.document());
-            });
-        }));
+    /**
+     * Runs a request that reads from these names, and runs it again if it fails transiently. An alias is confirmed by the
+     * metadata. An index need not be, since a replica knows from the log whether it is still there.
+     */
+    public <T> CompletableFuture<T> read(Collection<String> names, Function<Reader, CompletableFuture<T>> request) {
+        return access.begin()
+                .thenCompose(ready -> access.persist(() -> {
+                    ClusterState known = access.metadata.state();
+                    CompletableFuture<ClusterState> resolving =
+                            names.stream().anyMatch(name -> Names.isAlias(known, name))
+                                    ? access.metadata.sync()
+                                    : completedFuture(known);
+                    return resolving.thenCompose(state -> request.apply((name, id) -> get(state, name, id)));
+                }));
     }
 
-    /** A state in which to look up where writes to these names go. Only aliases and new names cost a round trip. */
-    public CompletableFuture<ClusterState> stateForWriting(Collection<String> names) {
-        return access.begin()
-                .thenCompose(state -> names.stream().allMatch(name -> Names.isIndex(state, name))
-                        ? completedFuture(state)
-                        : access.view().thenApply(Searching.View::state));
+    private CompletableFuture<Got> get(ClusterState state, String name, String id) {
+        return completedFuture(name)
+                .thenApply(asked -> Names.onlyIndex(state, asked))
+                .thenCompose(index -> gets.get(index, id)
+                        .thenCompose(found -> found.indexExists()
+                                ? completedFuture(new Got(index, found.document()))
+                                : explainAbsence(name, index)));
+    }
+
+    /** Either there is no such name, or it stands for another index by now, or its index is very new. */
+    private CompletableFuture<Got> explainAbsence(String name, String index) {
+        return access.metadata.sync().thenApply(state -> {
+            var _ = access.mappings.resolve(state, name);
+            throw Failure.retryable("the replica that was asked has no index [" + index + "]");
+        });
+    }
+
+    /** The latest state that this node has. It fails if the cluster keeps no documents. */
+    public CompletableFuture<ClusterState> stateForWriting() {
+        return access.begin();
     }
 
     /** What these acknowledged writes did, in order. Those that no replica tells of in time are {@link Outcome#FORGOTTEN}. */
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks) {
-        return access.begin().thenCompose(ready -> outcomes.find(acks));
+        return outcomes(acks, OutcomeFinder.PATIENCE);
+    }
+
+    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience) {
+        return access.begin().thenCompose(ready -> outcomes.find(acks, patience));
     }
 
     /** A state that also has every index that an acknowledged write creates. */

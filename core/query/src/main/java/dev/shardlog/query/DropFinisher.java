@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Drops;
@@ -28,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finishes deletions: it logs a drop in every shard, and then retires the old mapping. The node that began one does
+ * Finishes deletions: it fences the writes that were meant for the old index, logs a drop in every shard, and then retires the old mapping. The node that began one does
  * this at once. Every other node's gateway steps in if it lingers, so a crash cannot leave a name half deleted.
  */
 final class DropFinisher {
@@ -41,6 +42,7 @@ final class DropFinisher {
     private final Map<String, CompletableFuture<Done>> running = new HashMap<>();
     private final long startedNs;
     private Set<String> seenBefore = Set.of();
+    private long fencedVersion;
 
     DropFinisher(Access access, IndexClient.Log log) {
         this.access = access;
@@ -72,11 +74,12 @@ final class DropFinisher {
         String scope = Names.scope(name, generation);
         CompletableFuture<Done> attempt = running.get(scope);
         if (attempt == null) {
-            attempt = drop(
+            attempt = fence(state)
+                    .thenCompose(fenced -> drop(
                             Wire.decode(clearing.bytes(), ProducerId.class),
                             name,
                             generation,
-                            state.shards().size())
+                            state.shards().size()))
                     .thenCompose(acks -> access.metadata
                             .commit(finish(name, scope, clearing.version()))
                             .exceptionally(Access::retryConflict))
@@ -87,15 +90,29 @@ final class DropFinisher {
         return attempt;
     }
 
+    /** One attempt to see that no shard logs writes by aliases older than this state's. */
+    CompletableFuture<Done> fence(ClusterState state) {
+        long version = AliasHistory.storedVersion(state);
+        return version <= fencedVersion
+                ? Done.now()
+                : log.fenceAliases(version, deadlineNs()).thenApply(fenced -> {
+                    fencedVersion = Math.max(fencedVersion, version);
+                    return Done.DONE;
+                });
+    }
+
+    private long deadlineNs() {
+        return access.loop.nowNs() + APPEND_PATIENCE.toNanos();
+    }
+
     /** All nodes send the drops as the same request, so that each is logged once. A second would do no harm. */
     private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
         List<Write> drops = Drops.of(name, generation, shards);
         ProducerId ofName = new ProducerId(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
-        return log.append(ofName, 1, drops, APPEND_PATIENCE)
+        return log.append(ofName, drops, deadlineNs())
                 .exceptionallyCompose(error -> Failure.of(error).isTransient()
                         ? failedFuture(error)
-                        : log.append(
-                                ProducerId.issue(access.loop, access.metadata.nowMicros()), 1, drops, APPEND_PATIENCE));
+                        : log.append(ProducerId.issue(access.loop, access.metadata.nowMicros()), drops, deadlineNs()));
     }
 
     /** The mapping outlives every idempotency key, so that a replica which replays a write finds the same outcome. */

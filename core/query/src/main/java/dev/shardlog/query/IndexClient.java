@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
@@ -17,9 +16,6 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,19 +32,23 @@ import tools.jackson.databind.node.ObjectNode;
  * completed before it. An {@code expression} is a list of names, aliases and patterns.
  */
 public final class IndexClient {
-    /** Appends one numbered request, or fails transiently once {@code patience} is spent. */
+    /** The way to the writers. Each call fails transiently at its deadline. */
     public interface Log {
-        CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);
+        /** Logs the only request of a producer. */
+        CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs);
+
+        /** Completes once no shard can log a new write by aliases older than {@code version}. */
+        CompletableFuture<?> fenceAliases(long version, long deadlineNs);
     }
 
     private final Access access;
     private final DocumentClient documents;
-    private final DropFinisher clearer;
+    private final NameChanger changer;
 
     public IndexClient(DocumentClient documents, Log log) {
         this.access = documents.access;
         this.documents = documents;
-        this.clearer = new DropFinisher(access, log);
+        this.changer = new NameChanger(documents, new DropFinisher(access, log));
     }
 
     /** {@code PUT /INDEX}. */
@@ -61,7 +61,7 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
-                    return change(change -> {
+                    return changer.changeOnceApplied(change -> {
                         change.create(access.mappings, index, fields);
                         Json.members("aliases", aliases)
                                 .forEach(alias -> change.addAlias(
@@ -85,7 +85,7 @@ public final class IndexClient {
         return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
-                .thenCompose(ready -> change(change -> plainNames(list).stream()
+                .thenCompose(ready -> changer.change(change -> plainNames(list).stream()
                         .filter(index -> !evenIfAbsent
                                 || Names.isClearing(change.before(), index)
                                 || Names.isIndex(change.before(), index))
@@ -93,7 +93,7 @@ public final class IndexClient {
                 .thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
-    static List<String> plainNames(String list) {
+    private static List<String> plainNames(String list) {
         List<String> names = Names.parts(list);
         if (names.stream().anyMatch(name -> name.contains("*"))) {
             throw Failure.invalid("deleting by a pattern, such as [" + list + "], is not supported; name each index");
@@ -171,22 +171,17 @@ public final class IndexClient {
 
     /** {@code POST /_aliases}. All of its actions take effect at one moment, or none does. */
     public CompletableFuture<JsonReply> changeAliases(byte[] request) {
-        return acknowledged(change -> AliasJson.applyActions(Json.read(request), change));
+        return acknowledged(change -> AliasActions.apply(Json.read(request), change));
     }
 
     /** {@code PUT /INDEX/_alias/NAME}. */
     public CompletableFuture<JsonReply> addAlias(String expression, String alias, byte[] request) {
-        return acknowledged(change -> Names.indexes(change.before(), expression)
-                .forEach(index -> change.addAlias(alias, AliasJson.parseOptions(index, Json.read(request)))));
+        return acknowledged(change -> AliasActions.add(expression, alias, Json.read(request), change));
     }
 
     /** {@code DELETE /INDEX/_alias/NAME}. */
     public CompletableFuture<JsonReply> removeAliases(String expression, String aliases) {
-        return acknowledged(change -> {
-            if (!AliasJson.remove(Names.indexes(change.before(), expression), aliases, change)) {
-                throw AliasJson.missing(List.of(aliases));
-            }
-        });
+        return acknowledged(change -> AliasActions.remove(expression, aliases, change));
     }
 
     /** {@code GET /INDEX/_alias/NAME}. Without names, indexes that have no alias are listed too. */
@@ -213,35 +208,7 @@ public final class IndexClient {
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
-        return access.begin()
-                .thenCompose(ready -> change(plan))
-                .thenApply(done -> JsonReply.of(200, acknowledgement()));
-    }
-
-    /** Plans against a fresh state until a plan commits, and then clears the names whose generation it ended. */
-    private CompletableFuture<?> change(Consumer<NameChange> plan) {
-        List<Command.Put> tried = new ArrayList<>();
-        return access.persist(() -> access.metadata.sync().thenCompose(state -> {
-                    if (!tried.isEmpty() && NameChange.hasLanded(tried.getLast(), state)) {
-                        return completedFuture(state);
-                    }
-                    NameChange change = new NameChange(state);
-                    plan.accept(change);
-                    tried.add(change.command(ProducerId.issue(access.loop, access.metadata.nowMicros())));
-                    return access.metadata.commit(tried.getLast()).exceptionally(Access::retryConflict);
-                }))
-                .thenCompose(state -> Futures.all(tried.getLast().writes().keySet().stream()
-                        .filter(key -> key.startsWith(Names.CLEARING))
-                        .map(key -> clear(key.substring(Names.CLEARING.length())))
-                        .toList()));
-    }
-
-    private CompletableFuture<Done> clear(String name) {
-        return access.persist(() -> clearer.clear(name)).exceptionally(error -> {
-            throw Failure.unknown(
-                    "the change is stored, and [" + name + "] will be gone once every shard takes writes: "
-                            + Failure.of(error).getMessage());
-        });
+        return changer.changeOnceApplied(plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     private static ObjectNode acknowledgement() {

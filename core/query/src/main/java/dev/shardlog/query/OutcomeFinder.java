@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /** Asks replicas what acknowledged writes did: one message for all the shards that have the same replicas. */
 final class OutcomeFinder {
     /** A replica applies only as fast as it indexes, so this wait is also what paces a bulk load. */
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Access access;
     private final ReplicaSelector replicas;
@@ -30,17 +30,20 @@ final class OutcomeFinder {
     }
 
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
-    CompletableFuture<List<Outcome>> find(List<Ack> acks) {
+    CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience) {
         Outcome[] outcomes = new Outcome[acks.size()];
         Arrays.fill(outcomes, Outcome.FORGOTTEN);
         List<CompletableFuture<Done>> asked = new ArrayList<>();
         for (Question question : questions(acks)) {
-            asked.add(access.persist(PATIENCE, () -> replicas.any(question.replicas, again -> question.request))
+            asked.add(access.persist(patience, () -> replicas.any(question.replicas, again -> question.request))
                     .thenCompose(
                             answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0))
                     .exceptionally(error -> unanswered(error, Done.DONE)));
         }
-        return Futures.all(asked).thenApply(done -> Arrays.asList(outcomes));
+        return access.loop
+                .within(patience, "applying", Futures.all(asked))
+                .exceptionally(error -> unanswered(error, List.of()))
+                .thenApply(done -> List.of(outcomes));
     }
 
     /** Completes once some replica of each shard has applied these writes. */

@@ -182,7 +182,7 @@ public final class Searching {
 
         private CompletableFuture<Plan<T>> start() {
             return access.begin().thenCompose(known -> {
-                CompletableFuture<View> confirmed = access.view();
+                CompletableFuture<View> confirmed = access.view(names);
                 Guess<T> guess = guessesHold ? guess(known) : null;
                 return confirmed.thenCompose(view -> {
                     guessesHold = Scatter.isAlike(known, view.state());

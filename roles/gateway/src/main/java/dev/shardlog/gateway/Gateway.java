@@ -12,6 +12,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.gateway.calls.ClusterCalls;
+import dev.shardlog.gateway.calls.DropLog;
 import dev.shardlog.gateway.calls.NetworkCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -145,12 +146,7 @@ public final class Gateway implements HttpServer.Handler {
 
         routes.add(READ, "GET,POST /_refresh", replicas::refresh);
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
-        IndexEndpoints.addTo(
-                routes,
-                new IndexClient(
-                        search.documents(),
-                        (producer, sequence, drops, patience) ->
-                                cluster.appendChecked(producer, sequence, drops, patience, (write, ack) -> {})));
+        IndexEndpoints.addTo(routes, new IndexClient(search.documents(), new DropLog(cluster)));
         new GetEndpoints(search.documents(), offload).addTo(routes);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
         new SearchEndpoints(loop, search.searching(), offload).addTo(routes);

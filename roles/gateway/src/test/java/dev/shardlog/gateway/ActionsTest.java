@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,10 +12,10 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** The document API up to the log. What applying does is tested with real indexers. */
 class ActionsTest {
@@ -43,37 +44,91 @@ class ActionsTest {
                 .join();
     }
 
-    @Test
-    void anOverloadedShardIsAskedAgainUnderTheSameNumberAndThenReportedAsUnknown() {
-        served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.OVERLOADED, "full"));
-        JsonNode first = served.send("POST", "/things/_bulk", BULK).json();
-        List<String> numbers = served.look(cluster -> List.copyOf(cluster.numbersSent));
-
-        assertThat(first.findValuesAsString("status")).containsExactly("503", "400");
-        assertThat(first.findValuesAsString("type"))
-                .containsExactly("outcome_unknown_exception", "mapper_parsing_exception");
-        assertThat(numbers).hasSizeGreaterThan(1).containsOnly(numbers.getFirst());
-
-        served.send("PUT", "/things/_doc/a?timeout=1ms", "{}").isRefusal(503, "may or may not be in the log");
-        assertThat(served.<String>look(cluster -> cluster.numbersSent.getLast()))
-                .isEqualTo(numbers.getFirst().replace("/1", "/2"));
+    private List<String> statusesOfBulk(String... headers) {
+        Served.Answer answer = served.start(
+                        "POST",
+                        "/things/_bulk",
+                        BULK.replace('\'', '"').getBytes(UTF_8),
+                        Stream.concat(Stream.of("Authorization", "Bearer " + Served.TOKEN), Stream.of(headers))
+                                .toArray(String[]::new))
+                .join();
+        assertThat(answer.status()).isEqualTo(200);
+        return answer.json().findValuesAsString("status");
     }
 
     @Test
-    void theWaitForTheMetadataIsTakenFromTheWaitForTheLog() {
+    void aWriteThatMayStillLandGetsNoStatusThatClientsResend() {
+        served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.OVERLOADED, "full"));
+
+        assertThat(statusesOfBulk()).containsExactly("500", "400");
+        served.send("PUT", "/things/_doc/a?timeout=1ms", "{}").isRefusal(500, "the outcome is unknown");
+        List<String> numbers = served.look(cluster -> List.copyOf(cluster.numbersSent));
+        assertThat(numbers.getLast()).isEqualTo(numbers.getFirst().replace("/1", "/2"));
+    }
+
+    @Test
+    void aWriteThatCanNoLongerLandMayBeResent() {
         served.change(cluster -> {
-            cluster.syncDelay = Duration.ofMillis(300);
-            cluster.appendFailure = new Failure(Failure.Kind.GONE, "forgotten");
+            cluster.appendFailure = new Failure(Failure.Kind.OVERLOADED, "full");
+            cluster.appendsMayLand = false;
         });
-        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
-        assertThat(served.<Duration>look(cluster -> cluster.lastPatience)).isLessThanOrEqualTo(Duration.ofMillis(1500));
+        assertThat(statusesOfBulk()).containsExactly("429", "400");
+
+        served.change(cluster -> cluster.appendFailure = Failure.retryable("no writer"));
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "is not in the log");
+    }
+
+    @Test
+    void aDurableWriteThatNoReplicaTellsOfGetsA500() {
+        served.send("POST", "/things/_doc", "{}").isRefusal(500, "is durable at position 0");
+    }
+
+    @Test
+    void onlyAWriteWithoutAKeyIsHeldFor8Seconds() {
+        served.change(cluster -> cluster.appendFailure = Failure.retryable("delayed"));
+        statusesOfBulk();
+        assertThat(served.<Duration>look(cluster -> cluster.lastPatience))
+                .isBetween(Duration.ofSeconds(4), Duration.ofSeconds(8));
+
+        served.start(
+                        "POST",
+                        "/things/_doc",
+                        "{}".getBytes(UTF_8),
+                        "Authorization",
+                        "Bearer " + Served.TOKEN,
+                        "Idempotency-Key",
+                        "k")
+                .join()
+                .isRefusal(503, "delayed");
+        assertThat(served.<Duration>look(cluster -> cluster.lastPatience)).isLessThanOrEqualTo(Duration.ofMillis(1800));
+    }
+
+    @Test
+    void anItemWithAnEmptyOrGarbledIdOrDocumentFailsAlone() {
+        served.change(cluster -> cluster.appendFailure = Failure.retryable("delayed"));
+        String bulk = """
+                {"index":{"_id":""}}
+                {}
+                {"index":{"_id":"half \\ud83d"}}
+                {}
+                {"index":{"_id":"latin"}}
+                {"name":"caf\u00e9"}
+                {"delete":{"_id":"%s"}}
+                {"index":{"_id":"sound"}}
+                {}
+                """.formatted("x".repeat(513));
+        Served.Answer answer = served.start(
+                        "POST", "/things/_bulk", bulk.getBytes(ISO_8859_1), "Authorization", "Bearer " + Served.TOKEN)
+                .join();
+
+        assertThat(answer.json().findValuesAsString("status")).containsExactly("400", "400", "400", "400", "500");
     }
 
     @Test
     void aProducerThatHasExpiredIsReplaced() {
         served.change(cluster -> cluster.appendFailure = new Failure(Failure.Kind.GONE, "forgotten"));
-        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
-        served.send("PUT", "/things/_doc/a", "{}").isRefusal(503, "forgotten");
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(500, "forgotten");
+        served.send("PUT", "/things/_doc/a", "{}").isRefusal(500, "forgotten");
 
         assertThat(served.<List<String>>look(cluster -> cluster.numbersSent))
                 .hasSize(2)
@@ -93,13 +148,6 @@ class ActionsTest {
         served.send("POST", "/_log/_rejections", "{'acks':[{'shard':0}]}").isRefusal(400, "'position'");
 
         assertThat(served.<List<String>>look(cluster -> cluster.numbersSent)).isEmpty();
-    }
-
-    @Test
-    void appendRefusesAnAlias() {
-        assertThat(served.send("PUT", "/things-1", "{'aliases':{'things':{}}}").status())
-                .isEqualTo(200);
-        served.send("POST", "/things/_append", "{}").isRefusal(400, "is an alias");
     }
 
     @Test

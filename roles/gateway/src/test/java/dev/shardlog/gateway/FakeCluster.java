@@ -2,7 +2,8 @@ package dev.shardlog.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.client.AckListener;
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
@@ -26,9 +27,7 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -40,6 +39,8 @@ import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     boolean holdAppends;
     long trialMicros = 1500;
     Failure appendFailure;
+    boolean appendsMayLand = true;
     final List<String> numbersSent = new ArrayList<>();
     Duration syncDelay = Duration.ZERO;
     Duration lastPatience;
@@ -215,31 +217,33 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
 
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
-    public CompletableFuture<List<Ack>> append(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience) {
-        WriteRules.check(writes);
+    public CompletableFuture<Appended> append(Numbered request) {
+        Duration patience = Duration.ofNanos(request.deadlineNs() - loop.nowNs());
+        List<Write> writes = request.writes();
         return later(true, () -> {
                     lastPatience = patience;
-                    numbersSent.add(producer + "/" + sequence);
-                    if (appendFailure != null) {
-                        throw appendFailure;
+                    numbersSent.add(request.producer() + "/" + request.sequence());
+                    Ack[] acks = new Ack[writes.size()];
+                    BitSet inDoubt = new BitSet();
+                    inDoubt.set(0, acks.length, appendFailure != null && appendsMayLand);
+                    if (appendFailure == null) {
+                        Arrays.setAll(acks, place -> log(writes.get(place).shard(SHARDS), writes.get(place)));
                     }
-                    List<Ack> acks = writes.stream()
-                            .map(write -> log(write.shard(SHARDS), write))
-                            .toList();
-                    CompletableFuture<List<Ack>> answer = new CompletableFuture<>();
-                    heldAppends.add(() -> answer.complete(acks));
-                    return holdAppends ? answer : completedFuture(acks);
+                    Appended appended = new Appended(writes, acks, new String[acks.length], inDoubt, appendFailure);
+                    CompletableFuture<Appended> answer = new CompletableFuture<>();
+                    heldAppends.add(() -> answer.complete(appended));
+                    return holdAppends ? answer : completedFuture(appended);
                 })
                 .thenCompose(Function.identity());
     }
 
     @Override
-    public CompletableFuture<List<Ack>> appendChecked(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
-        return append(producer, sequence, writes, patience).thenApply(acks -> {
-            IntStream.range(0, acks.size()).forEach(write -> listener.acked(write, acks.get(write)));
-            return acks;
+    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+        return later(true, () -> {
+            if (!silent.isEmpty()) {
+                throw Failure.retryable(silent + " have not confirmed the aliases");
+            }
+            return Done.DONE;
         });
     }
 

@@ -36,6 +36,6 @@ class MultiGetTest {
 
         assertThat(answer.join().json().path("docs").findValuesAsString("_index"))
                 .hasSize(150)
-                .containsOnly("new");
+                .containsOnly("old");
     }
 }

@@ -13,6 +13,7 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexClient;
 import dev.shardlog.query.JsonReply;
@@ -76,10 +77,17 @@ final class Rig {
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
         SimNode gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
-        indexes = new IndexClient(
-                client.documents(),
-                (producer, sequence, writes, patience) ->
-                        gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(writes)));
+        indexes = new IndexClient(client.documents(), new IndexClient.Log() {
+            @Override
+            public CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs) {
+                return gateway.sleep(Duration.ofMillis(5)).thenApply(woken -> appendAll(drops));
+            }
+
+            @Override
+            public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+                return Done.now();
+            }
+        });
     }
 
     Rig startAll() {

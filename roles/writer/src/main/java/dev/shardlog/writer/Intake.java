@@ -23,6 +23,7 @@ final class Intake {
     private final Loop loop;
     private final Metadata metadata;
     private final OwnedShards shards;
+    private final AliasFence fence;
     private final long limitBytes;
     private final long keyLimit;
     private final Trigger send;
@@ -35,10 +36,11 @@ final class Intake {
     private long refusals;
     private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, WriterTuning tuning) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, AliasFence fence, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
+        this.fence = fence;
         this.limitBytes = tuning.unreleasedBytes();
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
@@ -59,6 +61,7 @@ final class Intake {
         }
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
+        boolean stale = fence.isStale(append);
         for (int place = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
             OwnedShard shard = shards.get(entry.shard());
@@ -69,7 +72,11 @@ final class Intake {
                 heldBytesAtMost += hasRoom ? entry.size() : 0;
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
+                shard.offer(
+                        entry,
+                        reply,
+                        place,
+                        !hasRoom ? Verdict.OVERLOADED : stale ? Verdict.STALE : refusalOfKey(entry));
             }
         }
         return reply.last();

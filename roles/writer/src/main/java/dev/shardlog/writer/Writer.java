@@ -71,6 +71,7 @@ public final class Writer {
     private final WriterTuning tuning;
     private final ChainReader chains;
     private final OwnedShards shards = new OwnedShards();
+    private final AliasFence aliases = new AliasFence(shards);
     private final Function<String, Backend> backends;
     private final Fallback fallback;
     private final Meters meters;
@@ -103,11 +104,12 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.intake = new Intake(loop, metadata, shards, tuning);
+        this.intake = new Intake(loop, metadata, shards, aliases, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
+        aliases.serve(network);
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);
         network.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
@@ -124,6 +126,7 @@ public final class Writer {
 
     private void follow() {
         ClusterState state = metadata.state();
+        aliases.follow(state);
         boolean joined = hasJoined(state);
         for (Shard shard : state.shards()) {
             OwnedShard owned = shards.get(shard.number());

@@ -52,7 +52,7 @@ final class Scene {
             entry.number(producer, sequence, 0);
             ByteBuffer bytes = ByteBuffer.allocate(entry.size());
             entry.copyTo(bytes);
-            return app.network().call(World.addressOf(writer), new Append(bytes.array()), Duration.ofMinutes(1));
+            return app.network().call(World.addressOf(writer), new Append(bytes.array(), 0), Duration.ofMinutes(1));
         }
     }
 

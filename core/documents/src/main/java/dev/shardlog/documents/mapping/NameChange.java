@@ -2,14 +2,13 @@ package dev.shardlog.documents.mapping;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,25 +53,41 @@ public final class NameChange {
         if (Names.isAlias(state, index)) {
             throw Failure.invalid("[" + index + "] is an alias; name its indexes instead");
         }
+        if (deleted.contains(index)) {
+            return;
+        }
         requireIndex(index);
         deleted.add(index);
         aliasesOf(index).forEach(alias -> targets(alias).remove(index));
     }
 
     public void addAlias(String alias, Names.Target target) {
-        WriteRules.checkIndex(alias);
         requireIndex(target.index());
+        try {
+            WriteRules.checkIndex(alias);
+        } catch (Failure refused) {
+            throw refused.as("invalid_alias_name_exception");
+        }
         targets(alias).put(target.index(), target);
     }
 
-    /** Returns whether the index had any alias that matches. */
-    public boolean removeAliases(String pattern, String index) {
+    /** Returns whether the index had it, after the changes so far. */
+    public boolean removeAlias(String alias, String index) {
         requireIndex(index);
-        List<String> matching = aliasesOf(index).stream()
-                .filter(alias -> Names.matches(pattern, alias))
-                .toList();
-        matching.forEach(alias -> targets(alias).remove(index));
-        return !matching.isEmpty();
+        return targets(alias).remove(index) != null;
+    }
+
+    /** Whether it gives an alias a name that is neither index nor alias yet. */
+    public boolean takesFreeName() {
+        return aliases.entrySet().stream()
+                .anyMatch(alias -> !alias.getValue().isEmpty()
+                        && !Names.isAlias(state, alias.getKey())
+                        && !Names.isIndex(state, alias.getKey()));
+    }
+
+    /** Whether it does more than create an index. */
+    public boolean redirects() {
+        return !aliases.isEmpty() || !deleted.isEmpty();
     }
 
     private List<String> aliasesOf(String index) {
@@ -88,7 +103,7 @@ public final class NameChange {
 
     private void requireIndex(String index) {
         Names.settledScope(state, index);
-        if (!created.contains(index) && !Names.isIndex(state, index)) {
+        if (deleted.contains(index) || (!created.contains(index) && !Names.isIndex(state, index))) {
             throw Names.noSuchIndex(index);
         }
     }
@@ -117,6 +132,12 @@ public final class NameChange {
             if (!targets.isEmpty()) {
                 checkAlias(name, targets);
             }
+            String former = Names.writeIndex(name, before.targets());
+            if (!Objects.equals(former, Names.writeIndex(name, targets))) {
+                AliasHistory.moved(state, name, former, writes);
+            } else if (ends) {
+                AliasHistory.advance(state, writes);
+            }
             if (ends || !targets.isEmpty()) {
                 writes.put(
                         Names.NAMES + name, Wire.encode(new Names.Name(before.generation() + (ends ? 1 : 0), targets)));
@@ -140,27 +161,11 @@ public final class NameChange {
             throw Failure.invalid("Invalid alias name [" + alias + "], an index exists with the same name as the alias")
                     .as("invalid_alias_name_exception");
         }
-        targets.stream()
-                .filter(target -> deleted.contains(target.index()))
-                .findFirst()
-                .ifPresent(target -> {
-                    throw Names.noSuchIndex(target.index());
-                });
         if (targets.stream()
                         .filter(target -> Boolean.TRUE.equals(target.writable()))
                         .count()
                 > 1) {
             throw Failure.invalid("alias [" + alias + "] has more than one write index");
         }
-    }
-
-    /** A command that was applied conflicts when it is resent, so its sender has to look for its effects. */
-    public static boolean hasLanded(Command.Put command, ClusterState state) {
-        return command.writes().entrySet().stream()
-                .filter(write -> !write.getKey().startsWith(Names.CLEARING))
-                .allMatch(write -> {
-                    Stored stored = state.values().get(write.getKey());
-                    return stored != null && Arrays.equals(stored.bytes(), write.getValue());
-                });
     }
 }

@@ -120,7 +120,7 @@ public final class Names {
     }
 
     /** The index behind an alias, or else the name itself. */
-    static String onlyIndex(ClusterState state, String name) {
+    public static String onlyIndex(ClusterState state, String name) {
         List<String> indexes = behind(state, name);
         if (indexes.size() > 1) {
             throw Failure.invalid(
@@ -129,18 +129,14 @@ public final class Names {
         return indexes.getFirst();
     }
 
-    /** The index that takes an alias's writes, or else the name itself. */
-    public static String writeIndex(ClusterState state, String name) {
-        List<Target> targets = of(state, name).targets();
+    /** The index that takes an alias's writes, if any does. A name with no targets takes its own. */
+    static @Nullable String writeIndex(String name, List<Target> targets) {
         for (Target target : targets) {
             if (requireNonNullElse(target.writable(), targets.size() == 1)) {
                 return target.index();
             }
         }
-        if (!targets.isEmpty()) {
-            throw Failure.invalid("no write index is defined for alias [" + name + "]");
-        }
-        return name;
+        return targets.isEmpty() ? name : null;
     }
 
     private static List<String> behind(ClusterState state, String name) {
@@ -163,6 +159,14 @@ public final class Names {
             }
         }
         return indexes;
+    }
+
+    /** Whether a list has a name that is no index, or a pattern that matches an alias. */
+    public static boolean mayNameAlias(ClusterState state, String expression) {
+        return parts(expression).stream()
+                .anyMatch(part -> part.contains("*")
+                        ? all(state).stream().anyMatch(name -> matches(part, name) && isAlias(state, name))
+                        : !isIndex(state, part));
     }
 
     /** The names and patterns of a list, checked. */

@@ -1,11 +1,8 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.client.AckListener;
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.Preflight;
-import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.ProducerId;
-import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Address;
 import java.time.Duration;
 import java.util.List;
@@ -17,15 +14,11 @@ import java.util.concurrent.CompletableFuture;
  * loop, and its futures complete there.
  */
 public interface ClusterCalls {
-    /**
-     * Checks a numbered request against {@link WriteRules}, and logs it at most once. It fails transiently once
-     * {@code patience} is spent. Any thread may call, and does the encoding.
-     */
-    CompletableFuture<List<Ack>> append(ProducerId producer, long sequence, List<Write> writes, Duration patience);
+    /** Logs a request at most once, and ends by its deadline. Any thread may call, and does the encoding. */
+    CompletableFuture<Appended> append(Numbered request);
 
-    /** Like {@link #append}, without the check. The listener hears, on the loop, of each write that is durable. */
-    CompletableFuture<List<Ack>> appendChecked(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener);
+    /** Completes once no shard can log a new write by aliases older than {@code version}. */
+    CompletableFuture<?> fenceAliases(long version, long deadlineNs);
 
     /** Records from exactly {@code from}, or none after {@code wait}. */
     CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait);

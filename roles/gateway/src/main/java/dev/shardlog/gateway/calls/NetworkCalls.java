@@ -1,14 +1,13 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.client.AckListener;
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Preflight;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.loglet.Backend;
-import dev.shardlog.protocol.Ack;
-import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Routes;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
@@ -36,19 +35,21 @@ public final class NetworkCalls implements ClusterCalls {
         this.backends = backends;
         this.router = new Router(loop, network, metadata.state().routes());
         this.reader = new LogReader(loop, network, metadata, backends, READ_PACE);
-        metadata.onChange(() -> router.update(metadata.state().routes()));
+        AliasHistory aliases = new AliasHistory();
+        metadata.onChange(() -> {
+            router.update(metadata.state().routes());
+            router.update(aliases.of(metadata.state()));
+        });
     }
 
     @Override
-    public CompletableFuture<List<Ack>> append(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience) {
-        return router.appendNumbered(producer, sequence, writes, patience);
+    public CompletableFuture<Appended> append(Numbered request) {
+        return router.append(request);
     }
 
     @Override
-    public CompletableFuture<List<Ack>> appendChecked(
-            ProducerId producer, long sequence, List<Write> writes, Duration patience, AckListener listener) {
-        return router.appendChecked(producer, sequence, writes, patience, listener);
+    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+        return router.fenceAliases(version, deadlineNs);
     }
 
     @Override

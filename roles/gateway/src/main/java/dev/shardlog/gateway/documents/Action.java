@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.documents;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.documents.writes.Conditions;
@@ -48,10 +49,11 @@ record Action(
     /** @param options those of a request's query, or of a line of {@code _bulk} */
     static Action of(Verb asked, String name, @Nullable String id, Map<String, String> options, byte[] body) {
         Verb verb = asked == Verb.INDEX ? verbOf(options.getOrDefault("op_type", "index")) : asked;
-        if (id != null) {
-            checkId(id);
-        } else if (verb == Verb.UPDATE || verb == Verb.DELETE) {
+        if ((id == null || id.isEmpty()) && (verb == Verb.UPDATE || verb == Verb.DELETE)) {
             throw invalid("id is missing");
+        }
+        if (id != null && verb != Verb.DELETE && id.getBytes(UTF_8).length > Limits.ID_BYTES) {
+            throw invalid("an id must have at most " + Limits.ID_BYTES + " bytes");
         }
         if (verb == Verb.UPDATE) {
             UpdateBody update = UpdateBody.parse(body, SourceOptions.of(options, null));
@@ -73,12 +75,9 @@ record Action(
         };
     }
 
-    private static void checkId(String id) {
-        try {
-            WriteRules.checkId(id);
-        } catch (Failure refused) {
-            throw id.isEmpty() ? refused : invalid(refused.getMessage());
-        }
+    /** The same write, failed on its own. */
+    Action refusedFor(Failure cause) {
+        return new Action(verb, name, id, doc, conditions, source, cause);
     }
 
     private static Conditions conditions(Verb verb, @Nullable String id, Map<String, String> options, int flags) {
@@ -129,6 +128,13 @@ record Action(
 
     /** An update's doc was parsed with the body around it, so only its size is left to check. */
     private static @Nullable Failure refusal(Verb verb, @Nullable String id, byte[] doc) {
+        try {
+            if (id != null) {
+                WriteRules.checkId(id);
+            }
+        } catch (Failure refused) {
+            return refused;
+        }
         try {
             if (verb != Verb.UPDATE || doc.length > Limits.DOCUMENT_BYTES) {
                 WriteRules.checkDocument(Write.of(verb.op, "", requireNonNullElse(id, ""), doc));

@@ -35,6 +35,10 @@ import tools.jackson.databind.JsonNode;
 /** OpenSearch's ways to write documents. */
 public final class ActionEndpoints {
     private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Without a key, a client that times out first may send a second write. The official ones wait 10 s or more. */
+    private static final Duration UNKEYED_TIMEOUT = Duration.ofSeconds(8);
+
     private static final int ITEM_BYTES = 200;
 
     private final Loop loop;
@@ -163,27 +167,34 @@ public final class ActionEndpoints {
         if (!List.of("", "true", "false", "wait_for").contains(refresh)) {
             throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
         }
+        IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
+        long usualNs = call.arrivedNs() + (key == null ? UNKEYED_TIMEOUT : WriteEndpoints.PATIENCE).toNanos();
         // The arrival is a cautious estimate, which could use up all of a caller's own short timeout.
         long deadlineNs = call.query().containsKey("timeout")
                 ? loop.nowNs() + call.duration("timeout", LONGEST_TIMEOUT).toNanos()
-                : call.arrivedNs() + WriteEndpoints.PATIENCE.toNanos();
-        IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
+                : usualNs;
+        long answerByNs =
+                key == null ? deadlineNs + Math.max(0, usualNs - deadlineNs) : deadlineNs + LONGEST_TIMEOUT.toNanos();
         return offload.run(
                         call.body().length,
                         () -> parse.get().stream()
                                 .map(action -> allowed(action, call.caller()))
-                                .map(Item::new)
+                                .map(action -> new Item(action, key != null))
                                 .toList())
-                .thenCompose(items -> writer.write(new ActionWriter.Request(items, key, deadlineNs, call.body().length))
+                .thenApply(items -> new ActionWriter.Request(items, key, deadlineNs, answerByNs, call.body().length))
+                .thenCompose(request -> writer.write(request)
                         .thenCompose(acks -> refresh.equals("false")
                                 ? completedFuture(true)
-                                : documents.reveal(acks).handle((done, error) -> error == null))
+                                : loop.within(writer.timeToAnswer(request), "the refresh", documents.reveal(acks))
+                                        .handle((done, error) -> error == null))
                         .thenCompose(confirmed -> {
                             DocumentJson.Context context = new DocumentJson.Context(
                                     metadata.state().shard(0).replicas().size(),
                                     refresh.isEmpty() || refresh.equals("true"),
                                     !confirmed);
-                            return offload.run((long) ITEM_BYTES * items.size(), () -> render.apply(items, context));
+                            return offload.run(
+                                    (long) ITEM_BYTES * request.items().size(),
+                                    () -> render.apply(request.items(), context));
                         }));
     }
 }

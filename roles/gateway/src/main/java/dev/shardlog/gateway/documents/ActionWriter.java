@@ -1,12 +1,16 @@
 package dev.shardlog.gateway.documents;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -32,14 +36,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a request's actions through the log, once each, and finds out what they did. It lives on the loop. */
 final class ActionWriter {
-    private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
+    /** However late a request is read, its writes get this long. */
+    private static final Duration SHORTEST_HOLD = Duration.ofMillis(50);
+
+    private static final Duration SHORTEST_ANSWER = Duration.ofMillis(500);
     private static final int ID_BYTES = 15;
 
     /**
      * @param deadlineNs until when the writes are held for shards that cannot take them yet
+     * @param answerByNs until when a replica may tell what they did
      * @param bytes about how large they are
      */
-    record Request(List<Item> items, @Nullable IdempotencyKey key, long deadlineNs, long bytes) {}
+    record Request(List<Item> items, @Nullable IdempotencyKey key, long deadlineNs, long answerByNs, long bytes) {}
 
     private final Loop loop;
     private final ClusterCalls cluster;
@@ -57,13 +65,11 @@ final class ActionWriter {
 
     /** Settles every item, and returns the acks there are. It fails only if no item can have been logged by this call. */
     CompletableFuture<List<Ack>> write(Request request) {
-        Set<String> names = new HashSet<>();
-        request.items().forEach(item -> names.add(item.index));
         return documents
-                .stateForWriting(names)
+                .stateForWriting()
                 .thenCompose(state -> {
-                    resolve(state, request.items());
-                    return request.key() == null ? refuseIdleDeletes(state, request.items()) : Done.now();
+                    checkNames(request.items());
+                    return request.key() == null ? refuseIdleDeletes(state, request) : Done.now();
                 })
                 .thenCompose(ready -> request.key() == null ? logOwn(request) : logKeyed(request, request.key()))
                 .thenCompose(logged -> {
@@ -72,29 +78,30 @@ final class ActionWriter {
                             .toList();
                     List<Ack> acks =
                             items.stream().map(item -> requireNonNull(item.ack)).toList();
-                    return documents.outcomes(acks).thenApply(outcomes -> {
+                    return documents.outcomes(acks, timeToAnswer(request)).thenApply(outcomes -> {
                         IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
                         return acks;
                     });
                 });
     }
 
-    private static void resolve(ClusterState state, List<Item> items) {
-        Map<String, String> indexes = new HashMap<>();
+    private static void checkNames(List<Item> items) {
+        Set<String> checked = new HashSet<>();
         for (Item item : items) {
             try {
-                item.index = indexes.computeIfAbsent(item.index, name -> {
-                    WriteRules.checkIndex(name);
-                    return Names.writeIndex(state, name);
-                });
+                if (!checked.contains(item.index)) {
+                    WriteRules.checkIndex(item.index);
+                    checked.add(item.index);
+                }
             } catch (Failure refused) {
-                item.failure = refused;
+                item.failure = item.action.verb() == Action.Verb.DELETE ? Names.noSuchIndex(item.index) : refused;
             }
         }
     }
 
     /** Any logged write creates its index. A plain delete should not, so it is refused here if nothing else will. */
-    private CompletableFuture<Done> refuseIdleDeletes(ClusterState state, List<Item> items) {
+    private CompletableFuture<Done> refuseIdleDeletes(ClusterState state, Request request) {
+        List<Item> items = request.items();
         Map<String, Boolean> onlyDeletes = new HashMap<>();
         for (Item item : items) {
             if (item.failure == null) {
@@ -105,15 +112,20 @@ final class ActionWriter {
                         Boolean::logicalAnd);
             }
         }
-        onlyDeletes.entrySet().removeIf(index -> !index.getValue() || Names.isIndex(state, index.getKey()));
+        onlyDeletes.entrySet().removeIf(index -> !index.getValue() || exists(state, index.getKey()));
         return onlyDeletes.isEmpty()
                 ? Done.now()
-                : documents.stateAfterWrites().thenApply(latest -> {
-                    items.stream()
-                            .filter(item -> onlyDeletes.containsKey(item.index) && !Names.isIndex(latest, item.index))
-                            .forEach(item -> item.failure = Names.noSuchIndex(item.index));
-                    return Done.DONE;
-                });
+                : loop.within(timeToAnswer(request), "looking for the index", documents.stateAfterWrites())
+                        .thenApply(latest -> {
+                            items.stream()
+                                    .filter(item -> onlyDeletes.containsKey(item.index) && !exists(latest, item.index))
+                                    .forEach(item -> item.failure = Names.noSuchIndex(item.index));
+                            return Done.DONE;
+                        });
+    }
+
+    private static boolean exists(ClusterState state, String name) {
+        return Names.isIndex(state, name) || Names.isAlias(state, name);
     }
 
     private CompletableFuture<Boolean> logOwn(Request request) {
@@ -123,16 +135,19 @@ final class ActionWriter {
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     private CompletableFuture<Boolean> logKeyed(Request request, IdempotencyKey key) {
         return offload.run(request.bytes(), () -> key.claim(request.items()))
-                .thenCompose(claim -> cluster.appendChecked(
-                        ProducerId.claiming(key.hash()), 1, List.of(claim), patienceLeft(request), (write, ack) -> {}))
+                .thenCompose(claim -> cluster.append(new Numbered(
+                        ProducerId.claiming(key.hash()),
+                        1,
+                        List.of(claim),
+                        deadlineOf(request),
+                        Numbered.Sender.CLIENT)))
+                .thenApply(Appended::all)
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.CONFLICT
-                            ? Failure.conflict("this " + IdempotencyKey.HEADER + " was used for another request, or"
-                                            + " before an alias changed")
+                            ? Failure.conflict("this " + IdempotencyKey.HEADER + " was used for another request")
                                     .as("idempotency_conflict_exception")
                             : failure;
                 })
@@ -151,53 +166,63 @@ final class ActionWriter {
      *
      * @param seed unique to the request, and the same for its resends; it makes the generated ids
      */
+    @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     private CompletableFuture<Boolean> log(Request request, ProducerId producer, long sequence, ProducerId seed) {
         List<Item> items =
                 request.items().stream().filter(item -> item.failure == null).toList();
         if (items.isEmpty()) {
             return completedFuture(false);
         }
-        return offload.run(request.bytes(), () -> toWrites(items, seed, request.key() != null))
-                .thenCompose(writes -> loop.retry(
-                                OVERLOAD_PAUSE,
-                                () -> request.deadlineNs() - loop.nowNs() > OVERLOAD_PAUSE.toNanos(),
-                                () -> append(request, producer, sequence, writes, items))
-                        .handle((acks, error) -> error != null && giveUp(items, Failure.of(error))));
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
-    private CompletableFuture<List<Ack>> append(
-            Request request, ProducerId producer, long sequence, List<Write> writes, List<Item> items) {
-
+        Numbered.Sender sender = request.key() == null ? Numbered.Sender.THIS_NODE : Numbered.Sender.ANY_NODE;
         return offload.run(
                         request.bytes(),
-                        () -> cluster.appendChecked(
-                                producer,
-                                sequence,
-                                writes,
-                                patienceLeft(request),
-                                (write, ack) -> items.get(write).ack = ack))
-                .thenCompose(Function.identity());
+                        () -> cluster.append(
+                                new Numbered(producer, sequence, toWrites(items, seed), deadlineOf(request), sender)))
+                .thenCompose(Function.identity())
+                .thenApply(appended -> {
+                    for (int place = 0; place < items.size(); place++) {
+                        Item item = items.get(place);
+                        item.ack = appended.acks()[place];
+                        item.index = requireNonNullElse(appended.indexes()[place], item.index);
+                        if (item.ack == null) {
+                            item.failure = whyUnacknowledged(request, appended, place);
+                        }
+                    }
+                    Failure failure = appended.failure();
+                    return failure != null && failure.kind() == Failure.Kind.GONE;
+                });
     }
 
-    private Duration patienceLeft(Request request) {
-        return Duration.ofNanos(Math.max(OVERLOAD_PAUSE.toNanos(), request.deadlineNs() - loop.nowNs()));
+    /** A write that is logged at the last moment still gets a short wait for its outcome. */
+    Duration timeToAnswer(Request request) {
+        return Duration.ofNanos(Math.max(SHORTEST_ANSWER.toNanos(), request.answerByNs() - loop.nowNs()));
     }
 
-    /** Never a 429, which clients take to mean that nothing happened. */
-    private static boolean giveUp(List<Item> items, Failure cause) {
-        Failure unknown = Failure.unknown("the write may or may not be in the log: " + cause.getMessage());
-        items.stream().filter(item -> item.ack == null).forEach(item -> item.failure = unknown);
-        return cause.kind() == Failure.Kind.GONE;
+    private long deadlineOf(Request request) {
+        return loop.nowNs() + Math.max(SHORTEST_HOLD.toNanos(), request.deadlineNs() - loop.nowNs());
     }
 
-    private static List<Write> toWrites(List<Item> items, ProducerId seed, boolean keyed) {
+    /** It is {@code UNKNOWN} unless the write can no longer land. With a key, an earlier request may have logged it. */
+    private static Failure whyUnacknowledged(Request request, Appended appended, int place) {
+        Failure cause = appended.failure();
+        if (cause == null) {
+            return Aliases.noWriteIndex(appended.writes().get(place).index());
+        }
+        if (request.key() != null || appended.inDoubt().get(place)) {
+            return Failure.unknown("the write may or may not be in the log: " + cause.getMessage());
+        }
+        return new Failure(
+                cause.kind() == Failure.Kind.OVERLOADED ? cause.kind() : Failure.Kind.RETRYABLE,
+                "the write is not in the log: " + cause.getMessage());
+    }
+
+    private static List<Write> toWrites(List<Item> items, ProducerId seed) {
         List<Write> writes = new ArrayList<>(items.size());
         for (Item item : items) {
             if (item.id == null) {
                 item.id = generateId(seed, writes.size());
             }
-            writes.add(item.toWrite(keyed));
+            writes.add(item.toWrite());
         }
         WriteRules.checkSize(writes);
         return writes;

@@ -25,12 +25,16 @@ final class BulkBody {
             Map<String, String> options) {}
 
     private final byte[] body;
+    /** If not, each line is checked, since a document that is not UTF-8 fails alone. */
+    private final boolean isUtf8;
+
     private int start;
     private int end = -1;
     private int line;
 
     private BulkBody(byte[] body) {
         this.body = body;
+        this.isUtf8 = encodingFault(body) == null;
     }
 
     /** @param name the index or alias of the writes that name none */
@@ -41,7 +45,6 @@ final class BulkBody {
         if (body[body.length - 1] != '\n') {
             throw Failure.invalid("The bulk request must be terminated by a newline [\\n]");
         }
-        StrictJson.checkUtf8(body);
         List<Action> actions = new ArrayList<>();
         BulkBody lines = new BulkBody(body);
         while (lines.next()) {
@@ -81,6 +84,9 @@ final class BulkBody {
     }
 
     private Action action(@Nullable String otherwise) {
+        if (!isUtf8) {
+            StrictJson.checkUtf8(Arrays.copyOfRange(body, start, end));
+        }
         Head head = StrictJson.readUtf8Object(body, start, end - start, BulkBody::head);
         String name = head.name() != null ? head.name() : otherwise;
         if (name == null) {
@@ -93,7 +99,21 @@ final class BulkBody {
             }
             doc = Arrays.copyOfRange(body, start, body[end - 1] == '\r' && end > start ? end - 1 : end);
         }
-        return Action.of(head.verb(), name, head.id(), head.options(), doc);
+        Failure garbled = isUtf8 ? null : encodingFault(doc);
+        if (garbled != null && head.verb() == Action.Verb.UPDATE) {
+            throw garbled;
+        }
+        Action action = Action.of(head.verb(), name, head.id(), head.options(), doc);
+        return garbled == null ? action : action.refusedFor(garbled.as("mapper_parsing_exception"));
+    }
+
+    private static @Nullable Failure encodingFault(byte[] bytes) {
+        try {
+            StrictJson.checkUtf8(bytes);
+            return null;
+        } catch (Failure fault) {
+            return fault;
+        }
     }
 
     private static Head head(JsonParser parser) {

@@ -2,6 +2,7 @@ package dev.shardlog.gateway.documents;
 
 import static dev.shardlog.gateway.http.Permission.READ;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import dev.shardlog.client.api.ApiError;
 import dev.shardlog.documents.writes.Document;
@@ -17,7 +18,6 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Offload;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,17 +34,12 @@ public final class GetEndpoints {
     /** An {@code _mget} goes in rounds, so that one that is too large is stopped early. */
     private static final int IDS_PER_ROUND = 100;
 
-    private static final int ATTEMPTS = 3;
     private static final int ANSWER_BYTES = 200;
 
     private record Wanted(String name, String id, @Nullable SourceFilter source) {}
 
-    /**
-     * One document's part of an answer.
-     *
-     * @param index the one that was read; null for an error
-     */
-    private record Answer(@Nullable String index, int bytes, Consumer<JsonGenerator> members) {}
+    /** One document's part of an answer. */
+    private record Answer(int bytes, Consumer<JsonGenerator> members) {}
 
     private final DocumentClient documents;
     private final Offload offload;
@@ -91,12 +86,14 @@ public final class GetEndpoints {
 
     private static Answer answer(Wanted wanted, DocumentClient.Got got) {
         int bytes = ANSWER_BYTES + (got.document() == null ? 0 : got.document().source().length);
-        return new Answer(got.index(), bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
+        return new Answer(bytes, out -> DocumentJson.got(got, wanted.id(), wanted.source(), out));
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {
         return offload.run(call.body().length, () -> parse(call))
-                .thenCompose(wanted -> gatherUnmixed(wanted, ATTEMPTS))
+                .thenCompose(wanted -> documents.read(
+                        wanted.stream().map(Wanted::name).collect(toSet()),
+                        reader -> gather(reader, wanted, new ArrayList<>(), 0)))
                 .thenCompose(answers -> {
                     int bytes = answers.stream().mapToInt(Answer::bytes).sum();
                     return offload.run(
@@ -112,30 +109,9 @@ public final class GetEndpoints {
                 });
     }
 
-    /** Each get resolves an alias for itself, so a request that was caught by a swap starts again. */
-    private CompletableFuture<List<Answer>> gatherUnmixed(List<Wanted> all, int attempts) {
-        if (attempts == 0) {
-            throw Failure.retryable("an alias kept changing while its documents were read");
-        }
-        return gather(all, new ArrayList<>(), 0)
-                .thenCompose(
-                        answers -> isMixed(all, answers) ? gatherUnmixed(all, attempts - 1) : completedFuture(answers));
-    }
-
-    private static boolean isMixed(List<Wanted> all, List<Answer> answers) {
-        Map<String, String> indexes = new HashMap<>();
-        for (int i = 0; i < all.size(); i++) {
-            String index = answers.get(i).index();
-            if (index != null
-                    && !index.equals(indexes.computeIfAbsent(all.get(i).name(), name -> index))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** A missing index is one document's error. A shard that cannot be read fails the whole request. */
-    private CompletableFuture<List<Answer>> gather(List<Wanted> all, List<Answer> answers, long bytes) {
+    private CompletableFuture<List<Answer>> gather(
+            DocumentClient.Reader reader, List<Wanted> all, List<Answer> answers, long bytes) {
         if (bytes > MAX_SOURCE_BYTES) {
             throw new Failure(
                     Failure.Kind.TOO_LARGE, "the documents have over " + MAX_SOURCE_BYTES + " bytes, the limit");
@@ -145,14 +121,14 @@ public final class GetEndpoints {
         }
         List<Wanted> round = all.subList(answers.size(), Math.min(all.size(), answers.size() + IDS_PER_ROUND));
         return Futures.all(round.stream()
-                        .map(wanted -> documents
-                                .get(wanted.name(), wanted.id())
+                        .map(wanted -> reader.get(wanted.name(), wanted.id())
                                 .handle((got, error) ->
                                         error == null ? answer(wanted, got) : refusal(wanted, Failure.of(error))))
                         .toList())
                 .thenCompose(more -> {
                     answers.addAll(more);
                     return gather(
+                            reader,
                             all,
                             answers,
                             bytes + more.stream().mapToLong(Answer::bytes).sum());
@@ -164,7 +140,6 @@ public final class GetEndpoints {
             throw failure;
         }
         return new Answer(
-                null,
                 ANSWER_BYTES,
                 out -> out.writeStringProperty("_index", wanted.name())
                         .writeStringProperty("_id", wanted.id())

@@ -38,14 +38,14 @@ record IdempotencyKey(String sha256) {
         return HexFormat.fromHexDigitsToLong(sha256, 0, 16);
     }
 
-    /** It covers the indexes that aliases stand for, so a resend after a swap conflicts and is not logged twice. */
+    /** It covers names as they were given, so a resend after a swap of an alias is the same request. */
     Write claim(List<Item> items) {
         MessageDigest digest = Bytes.newSha256();
         for (Item item : items) {
             Action action = item.action;
             for (byte[] part : List.of(
                     action.verb().label.getBytes(UTF_8),
-                    item.index.getBytes(UTF_8),
+                    action.name().getBytes(UTF_8),
                     requireNonNullElse(action.id(), "").getBytes(UTF_8),
                     action.conditions().encode(),
                     action.doc())) {

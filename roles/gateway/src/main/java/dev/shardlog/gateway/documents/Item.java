@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** One {@link Action} on its way. The loop and the workers take turns with it, and never share it. */
 final class Item {
     final Action action;
-    /** The index, once an alias has been resolved. */
+    private final boolean keyed;
+
+    /** The name that was given, until it is known which index that stands for. */
     String index;
 
     @Nullable
@@ -28,27 +30,29 @@ final class Item {
 
     Outcome outcome = Outcome.FORGOTTEN;
 
-    Item(Action action) {
+    Item(Action action, boolean keyed) {
+        this.keyed = keyed;
         this.action = action;
         this.index = action.name();
         this.id = action.id();
         this.failure = action.refusal();
     }
 
-    Write toWrite(boolean keyed) {
+    Write toWrite() {
         Conditions conditions = action.conditions();
         if (keyed) {
             conditions = new Conditions(
                     conditions.check(), conditions.number(), conditions.term(), conditions.flags() | Conditions.KEYED);
         }
-        return new Write(action.verb().op, index, requireNonNull(id), action.doc(), conditions.encode());
+        return new Write(action.verb().op, action.name(), requireNonNull(id), action.doc(), conditions.encode());
     }
 
     /** Null if the write did what it could, which includes finding nothing to delete. */
     @Nullable
     ApiError error() {
         if (ack == null) {
-            return ApiError.of(requireNonNull(failure));
+            Failure cause = requireNonNull(failure);
+            return cause.kind() == Failure.Kind.UNKNOWN ? unknown(cause.getMessage()) : ApiError.of(cause);
         }
         return switch (outcome.kind()) {
             case CREATED, UPDATED, DELETED, NOOP -> null;
@@ -60,8 +64,14 @@ final class Item {
             case REJECTED -> ApiError.of(400, "mapper_parsing_exception", outcome.reason());
             case NO_INDEX -> ApiError.of(404, "index_not_found_exception", outcome.reason());
             case ACCEPTED, FORGOTTEN ->
-                ApiError.of(Failure.unknown("the write is durable at position " + ack.position() + " of shard "
-                        + ack.shard() + ", but no replica can tell what it did"));
+                unknown("the write is durable at position " + ack.position() + " of shard " + ack.shard()
+                        + ", but no replica can tell what it did");
         };
+    }
+
+    /** Clients send a request again after a 503, and without a key that would be a second write. They do not after a 500. */
+    private ApiError unknown(String reason) {
+        ApiError error = ApiError.of(Failure.unknown(reason));
+        return keyed ? error : ApiError.of(500, error.error().type(), "the outcome is unknown: " + reason);
     }
 }

@@ -2,13 +2,15 @@ package dev.shardlog.gateway.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
@@ -44,26 +46,29 @@ public final class WriteEndpoints {
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     public CompletableFuture<Reply> append(ApiCall call) {
         String index = call.index();
-        if (Names.isAlias(metadata.state(), index)) {
-            throw Failure.invalid("[" + index
-                    + "] is an alias, and _append needs an index, because a resend must go where its original went");
-        }
+        long deadlineNs = call.arrivedNs() + PATIENCE.toNanos();
         return offload.run(call.body().length, () -> {
-                    patienceLeft(call);
+                    requireTimeLeft(deadlineNs);
                     AppendRequest request = AppendRequest.parse(index, call.body());
-                    return cluster.append(request.producer(), request.sequence(), request.writes(), patienceLeft(call));
+                    WriteRules.check(request.writes());
+                    requireTimeLeft(deadlineNs);
+                    return cluster.append(new Numbered(
+                            request.producer(),
+                            request.sequence(),
+                            request.writes(),
+                            deadlineNs,
+                            Numbered.Sender.CLIENT));
                 })
                 .thenCompose(Function.identity())
+                .thenApply(Appended::all)
                 .thenCompose(
                         acks -> offload.run((long) ACK_BYTES * acks.size(), () -> Replies.ok(Map.of("acks", acks))));
     }
 
     /** Waiting for a lane and parsing count too. A request that has no time left is refused, so the queue drains. */
-    private Duration patienceLeft(ApiCall call) {
-        Duration left = PATIENCE.minusNanos(loop.nowNs() - call.arrivedNs());
-        if (!left.isPositive()) {
+    private void requireTimeLeft(long deadlineNs) {
+        if (deadlineNs - loop.nowNs() <= 0) {
             throw Failure.retryable("the node was too busy to read the request in time");
         }
-        return left;
     }
 }

@@ -1,0 +1,329 @@
+package dev.shardlog.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.Submission.Part;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.LastEntries.Last;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs a {@link Numbered} request once, whatever its aliases stood for when other nodes were given copies of it.
+ *
+ * <p>A request's <em>layout</em> is how it splits into entries by one version of the aliases. If its names have ever meant
+ * other indexes, the shards of every layout are first asked whether they hold part of it, which also fences the older
+ * layouts. If none does, it takes the present layout. Otherwise it keeps the one whose entries are there. Should an index of
+ * that one have been deleted, the rest becomes a request of its own, under a producer that every node derives alike.
+ *
+ * <p>Each step depends only on the version of the aliases and on entries that are released, so nodes with one version
+ * agree. A node that meets a later version starts again.
+ */
+final class Delivery {
+    private static final ProducerOptions OPTIONS = ProducerOptions.DEFAULT
+            .withTimeout(Duration.ofSeconds(2))
+            .withBackoff(Duration.ofMillis(10), Duration.ofMillis(100), true);
+
+    private static final String OUTDATED = "outdated";
+
+    /** @param writes by place; null for those that have an ack, or no index */
+    private record Layout(@Nullable Write[] writes, List<Part> parts) {}
+
+    private final Loop loop;
+    private final Router router;
+    private final Numbered request;
+    private final int shards;
+    private final Set<String> names = new HashSet<>();
+    private final @Nullable Ack[] acks;
+    private final @Nullable String[] indexes;
+    private final BitSet inDoubt = new BitSet();
+    private Aliases aliases;
+
+    Delivery(Loop loop, Router router, Numbered request) {
+        this.loop = loop;
+        this.router = router;
+        this.request = request;
+        this.shards = router.shards();
+        this.acks = new Ack[request.writes().size()];
+        this.indexes = new String[acks.length];
+        this.aliases = router.aliases();
+        for (Write write : request.writes()) {
+            if (write.op().isForDocument()) {
+                names.add(write.index());
+            }
+        }
+    }
+
+    /** Any thread may call, and does the first encoding. It completes on the loop. */
+    CompletableFuture<Appended> start() {
+        Layout present = layoutAt(aliases.version());
+        return completedFuture(present)
+                .thenComposeAsync(layout -> begin(layout).exceptionallyCompose(this::startAgain), loop)
+                .handle((done, error) -> new Appended(
+                        request.writes(), acks, indexes, inDoubt, error == null ? null : Failure.of(error)));
+    }
+
+    private CompletableFuture<Done> begin(Layout present) {
+        return request.sender() == Numbered.Sender.THIS_NODE && hasIndexes()
+                ? send(request.producer(), present, present.parts())
+                : deliver(request.producer(), present);
+    }
+
+    /** It forgets the acks too, so that it takes the same steps as a node that has none. */
+    private CompletableFuture<Done> startAgain(Throwable error) {
+        Failure failure = Failure.of(error);
+        if (!failure.label().equals(OUTDATED)) {
+            throw failure;
+        }
+        if (request.deadlineNs() - loop.nowNs() <= 0) {
+            throw Failure.retryable(failure.getMessage());
+        }
+        aliases = router.aliases();
+        for (int place = 0; place < acks.length; place++) {
+            if (acks[place] != null) {
+                acks[place] = null;
+                inDoubt.set(place);
+            }
+        }
+        return deliverRest(request.producer()).exceptionallyCompose(this::startAgain);
+    }
+
+    private CompletableFuture<Done> deliverRest(ProducerId producer) {
+        return offload(() -> layoutAt(aliases.version())).thenCompose(present -> deliver(producer, present));
+    }
+
+    private CompletableFuture<Done> deliver(ProducerId producer, Layout present) {
+        if (hasIndexes()
+                && names.stream().allMatch(name -> aliases.formerOf(name).isEmpty())) {
+            return send(producer, present, present.parts());
+        }
+        return inquire(producer).thenCompose(found -> {
+            if (found.values().stream().allMatch(last -> last.sequence() < request.sequence())) {
+                return send(producer, present, present.parts());
+            }
+            List<Last> logged = found.values().stream()
+                    .filter(last -> last.sequence() == request.sequence())
+                    .toList();
+            return offload(() -> layoutOf(logged)).thenCompose(layout -> complete(producer, layout, found));
+        });
+    }
+
+    /** Gets the acks of the parts that are in the log, and then sends the others. */
+    private CompletableFuture<Done> complete(ProducerId producer, Layout layout, Map<Integer, Last> found) {
+        List<Part> logged = new ArrayList<>();
+        List<Part> missing = new ArrayList<>();
+        for (Part part : layout.parts()) {
+            (requireNonNull(found.get(part.shard)).sequence() < request.sequence() ? missing : logged).add(part);
+        }
+        return send(producer, layout, logged).thenCompose(acked -> {
+            if (missing.isEmpty()) {
+                return Done.now();
+            }
+            ProducerId successor = producer.continued(
+                    request.sequence(),
+                    requireNonNull(acks[logged.getFirst().placeOf(0)]).timestamp());
+            return !mayStay(layout)
+                    ? deliverRest(successor)
+                    // The index may have been deleted and made again, and the rest sent on in between.
+                    : inquire(successor)
+                            .thenCompose(moved ->
+                                    moved.values().stream().anyMatch(last -> last.sequence() >= request.sequence())
+                                            ? deliverRest(successor)
+                                            : send(producer, layout, missing));
+        });
+    }
+
+    private CompletableFuture<Map<Integer, Last>> inquire(ProducerId producer) {
+        return offload(this::shardsOfEveryLayout)
+                .thenCompose(asked -> router.inquire(producer, asked, aliases.version(), request.deadlineNs()))
+                .thenApply(found -> {
+                    if (isOutdated()) {
+                        throw outdated();
+                    }
+                    for (Last last : found.values()) {
+                        if (last.forgotten() && last.sequence() >= request.sequence()) {
+                            throw ShardQueue.expired(last.shard());
+                        }
+                    }
+                    return found;
+                });
+    }
+
+    private static Failure outdated() {
+        return Failure.retryable("the aliases changed during the request").as(OUTDATED);
+    }
+
+    private boolean isOutdated() {
+        return router.aliases().version() != aliases.version();
+    }
+
+    /** A refusal for want of a write index has to rest on the latest aliases, so it asks every shard too. */
+    private BitSet shardsOfEveryLayout() {
+        BitSet all = new BitSet();
+        if (!hasIndexes() || !names.stream().allMatch(aliases::isComplete)) {
+            all.set(0, shards);
+        }
+        for (long version : versions()) {
+            if (all.cardinality() < shards) {
+                for (Write write : resolveAt(version)) {
+                    if (write != null) {
+                        all.set(write.shard(shards));
+                    }
+                }
+            }
+        }
+        return all;
+    }
+
+    /** The newest layout that has these entries. */
+    private Layout layoutOf(List<Last> logged) {
+        for (long version : logged.isEmpty() ? Set.<Long>of() : versions()) {
+            Layout layout = layoutAt(version);
+            Set<Last> entries = new HashSet<>();
+            layout.parts()
+                    .forEach(part -> entries.add(new Last(part.shard, request.sequence(), part.checksum(), false)));
+            if (entries.containsAll(logged)) {
+                return layout;
+            }
+        }
+        throw Failure.conflict("the log has a later sequence than " + request.sequence()
+                + " from this producer, or the same one with other content");
+    }
+
+    /** One for each layout, newest first. */
+    private NavigableSet<Long> versions() {
+        NavigableSet<Long> versions = new TreeSet<>(Comparator.reverseOrder());
+        versions.add(aliases.version());
+        names.forEach(name -> aliases.formerOf(name).forEach(former -> versions.add(former.until() - 1)));
+        return versions;
+    }
+
+    private Layout layoutAt(long version) {
+        @Nullable Write[] writes = resolveAt(version);
+        Submission submission = new Submission(request.writes(), (place, ack) -> acks[place] = ack);
+        return new Layout(writes, submission.split(writes, shards));
+    }
+
+    private @Nullable Write[] resolveAt(long version) {
+        @Nullable Write[] writes = request.writes().toArray(Write[]::new);
+        String name = null;
+        String index = null;
+        for (int place = 0; place < writes.length; place++) {
+            Write write = requireNonNull(writes[place]);
+            if (!write.index().equals(name)) {
+                name = write.index();
+                index = write.op().isForDocument() ? aliases.indexAt(name, version) : name;
+            }
+            writes[place] = index == null || acks[place] != null ? null : write.to(index);
+        }
+        return writes;
+    }
+
+    private boolean hasIndexes() {
+        return names.stream().allMatch(name -> aliases.indexOf(name) != null);
+    }
+
+    private boolean mayStay(Layout layout) {
+        for (int place = 0; place < acks.length; place++) {
+            Write write = layout.writes()[place];
+            if (write != null && !aliases.mayStay(request.writes().get(place).index(), write.index())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private <T> CompletableFuture<T> offload(Supplier<T> task) {
+        long bytes = request.writes().stream()
+                .mapToLong(write -> write.doc().length + write.id().length())
+                .sum();
+        return router.offload().run(bytes * versions().size(), task);
+    }
+
+    private CompletableFuture<Done> send(ProducerId producer, Layout layout, List<Part> parts) {
+        for (int place = 0; place < acks.length; place++) {
+            Write write = layout.writes()[place];
+            if (write != null) {
+                indexes[place] = write.index();
+            }
+        }
+        return parts.isEmpty() ? Done.now() : new Sending(producer, parts).done;
+    }
+
+    /** Some entries of one layout, until all are logged, one is refused, or the deadline has come. */
+    private final class Sending implements Flow.Listener {
+        final CompletableFuture<Done> done = new CompletableFuture<>();
+
+        private final Flow flow = new Flow(OPTIONS, request.sender() != Numbered.Sender.CLIENT, aliases, this);
+        private final List<Part> parts;
+        private final List<PendingEntry> entries = new ArrayList<>();
+        private final Loop.Timer timer;
+        private int unlogged;
+
+        Sending(ProducerId producer, List<Part> parts) {
+            this.parts = parts;
+            this.unlogged = parts.size();
+            this.timer = loop.schedule(
+                    Duration.ofNanos(Math.max(0, request.deadlineNs() - loop.nowNs())), () -> flow.fail(lateness()));
+            for (Part part : parts) {
+                entries.add(flow.lane(loop, router, part.shard).addNumbered(part, producer, request.sequence()));
+            }
+        }
+
+        private Failure lateness() {
+            Failure lateness = Failure.retryable("a shard has not acknowledged the request in time");
+            return entries.stream().anyMatch(PendingEntry::mayLand)
+                    ? lateness
+                    : entries.stream()
+                            .filter(entry -> !entry.isAcknowledged())
+                            .flatMap(entry -> Stream.ofNullable(entry.setback))
+                            .findFirst()
+                            .orElse(lateness);
+        }
+
+        @Override
+        public void logged(long call) {
+            if (--unlogged == 0) {
+                timer.cancel();
+                done.complete(Done.DONE);
+            }
+        }
+
+        @Override
+        public void stale() {
+            if (unlogged > 0 && isOutdated()) {
+                flow.fail(outdated());
+            }
+        }
+
+        @Override
+        public void failed(Failure cause) {
+            timer.cancel();
+            for (int i = 0; i < parts.size(); i++) {
+                for (int write = 0; entries.get(i).mayLand() && write < parts.get(i).count; write++) {
+                    inDoubt.set(parts.get(i).placeOf(write));
+                }
+            }
+            done.completeExceptionally(cause);
+        }
+    }
+}

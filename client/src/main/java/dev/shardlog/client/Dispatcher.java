@@ -1,0 +1,187 @@
+package dev.shardlog.client;
+
+import dev.shardlog.client.Submission.Part;
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a producer's calls to its lanes, and takes them across a change of aliases. It lives on the loop.
+ *
+ * <p>When a name that the producer uses has changed, new calls are held until every lane is empty or was refused as stale.
+ * What is left in the lanes then is not in the log and never will be, so it can be split again. The last call with a
+ * logged write was made before the change was complete. So it and those before it stay with their old index, and the later
+ * ones go to the new one, which keeps the producer's order. Only writes whose index has been deleted cannot stay.
+ */
+final class Dispatcher implements Flow.Listener {
+    /** @param writes those that are in no lane, by place, each with the index that it was last resolved to */
+    private record Held(Submission submission, @Nullable Write[] writes) {}
+
+    final Flow flow;
+
+    private final Loop loop;
+    private final Router router;
+    private final NavigableMap<Long, Held> held = new TreeMap<>();
+    private final Set<String> names = new HashSet<>();
+    private String lastName = "";
+    private long calls;
+    private long lastLoggedCall;
+    /** The router's aliases are known to be no older than this call. */
+    private long confirmedCall;
+
+    private boolean confirming;
+    private boolean draining;
+
+    Dispatcher(Loop loop, Router router, ProducerOptions options) {
+        this.loop = loop;
+        this.router = router;
+        this.flow = new Flow(options, true, router.aliases(), this);
+    }
+
+    /** @param resolvedBy null unless every write was resolved, by these aliases */
+    void add(Submission submission, List<Part> parts, @Nullable Aliases resolvedBy) {
+        submission.number = ++calls;
+        Failure failure = flow.failure();
+        if (failure != null) {
+            submission.result.completeExceptionally(failure);
+        } else if (resolvedBy != null && resolvedBy.version() == flow.aliases.version() && held.isEmpty()) {
+            dispatch(submission, parts);
+        } else {
+            parts.forEach(part -> hold(part, part.takeEntry().writes()));
+            advance();
+        }
+    }
+
+    private void dispatch(Submission submission, List<Part> parts) {
+        for (int place = 0; place < submission.size(); place++) {
+            if (!submission.nameOf(place).equals(lastName)) {
+                lastName = submission.nameOf(place);
+                names.add(lastName);
+            }
+        }
+        long nowNs = loop.nowNs();
+        for (Part part : parts) {
+            flow.lane(loop, router, part.shard).add(part, nowNs);
+        }
+    }
+
+    private void hold(Part part, List<Write> writes) {
+        Submission submission = part.submission();
+        Held call =
+                held.computeIfAbsent(submission.number, absent -> new Held(submission, new Write[submission.size()]));
+        for (int i = 0; i < writes.size(); i++) {
+            call.writes()[part.placeOf(i)] = writes.get(i);
+        }
+    }
+
+    @Override
+    public void logged(long call) {
+        lastLoggedCall = Math.max(lastLoggedCall, call);
+        if (draining) {
+            advance();
+        }
+    }
+
+    @Override
+    public void stale() {
+        advance();
+    }
+
+    @Override
+    public void failed(Failure cause) {
+        List<Held> abandoned = List.copyOf(held.values());
+        held.clear();
+        abandoned.forEach(call -> call.submission().result.completeExceptionally(cause));
+    }
+
+    private void advance() {
+        if (flow.failure() != null || !adopt(router.aliases())) {
+            return;
+        }
+        for (Map.Entry<Long, Held> first = held.firstEntry(); first != null; first = held.firstEntry()) {
+            Submission submission = first.getValue().submission();
+            @Nullable Write[] writes = first.getValue().writes().clone();
+            String homeless = resolve(submission, writes);
+            if (homeless == null) {
+                held.remove(first.getKey());
+                dispatch(submission, submission.split(writes, router.routes().shards()));
+            } else if (submission.number > confirmedCall) {
+                confirm();
+                return;
+            } else if (submission.hasAcks()) {
+                flow.fail(Aliases.lostWriteIndex(homeless));
+            } else {
+                held.remove(first.getKey());
+                submission.result.completeExceptionally(Aliases.noWriteIndex(homeless));
+            }
+        }
+    }
+
+    /** Returns false while some lane may still log an entry by the old aliases. */
+    private boolean adopt(Aliases latest) {
+        if (latest.version() == flow.aliases.version()) {
+            return true;
+        }
+        draining = draining
+                || names.stream()
+                        .anyMatch(name -> !Objects.equals(
+                                flow.aliases.byName().get(name), latest.byName().get(name)));
+        if (draining) {
+            if (!flow.lanes().stream().allMatch(ShardQueue::isDrained)) {
+                return false;
+            }
+            flow.lanes().forEach(lane -> lane.takeBack(this::hold));
+            draining = false;
+        }
+        flow.aliases = latest;
+        flow.lanes().forEach(ShardQueue::aliasesChanged);
+        return true;
+    }
+
+    /** Gives each write its index, or returns an alias that has none to give. */
+    private @Nullable String resolve(Submission submission, @Nullable Write[] writes) {
+        boolean stays = submission.number <= lastLoggedCall;
+        for (int place = 0; place < writes.length; place++) {
+            Write write = writes[place];
+            String name = submission.nameOf(place);
+            if (write != null && !(stays && flow.aliases.mayStay(name, write.index()))) {
+                String index = flow.aliases.indexOf(name);
+                if (index == null) {
+                    return name;
+                }
+                writes[place] = write.to(index);
+            }
+        }
+        return null;
+    }
+
+    /** An alias may have been given a write index since the router last heard of it. */
+    private void confirm() {
+        if (confirming) {
+            return;
+        }
+        confirming = true;
+        long asked = calls;
+        long startNs = loop.nowNs();
+        loop.when(
+                loop.retry(
+                        flow.options.maxBackoff(),
+                        () -> flow.failure() == null && !loop.hasElapsed(startNs, flow.options.patience()),
+                        router::confirmAliases),
+                done -> {
+                    confirming = false;
+                    confirmedCall = asked;
+                    advance();
+                },
+                flow::fail);
+    }
+}

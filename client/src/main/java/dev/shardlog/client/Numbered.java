@@ -1,0 +1,24 @@
+package dev.shardlog.client;
+
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
+import java.util.List;
+
+/**
+ * One request of a producer that numbers its own, and sends one at a time.
+ *
+ * @param writes they have passed {@link WriteRules}, and may name aliases
+ * @param deadlineNs when its sender stops waiting, by the loop's clock
+ */
+public record Numbered(ProducerId producer, long sequence, List<Write> writes, long deadlineNs, Sender sender) {
+    /** Who gave it its number. */
+    public enum Sender {
+        /** One that may have sent it before, and hears at once of a shard that is overloaded. */
+        CLIENT,
+        /** The cluster, so that every node gives the same number to a request that is sent again. */
+        ANY_NODE,
+        /** This node, which sends it only now. */
+        THIS_NODE
+    }
+}

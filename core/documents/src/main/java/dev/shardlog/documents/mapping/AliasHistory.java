@@ -1,0 +1,105 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.runtime.Wire;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where each name's writes have gone, as the metadata keeps it, and the {@link Aliases} that follow from that.
+ *
+ * <pre>
+ * aliases-version    that of {@link Aliases}; absent until the first change
+ * former/NAME        a {@link Past}, kept for good
+ * </pre>
+ */
+public final class AliasHistory {
+    /** A resend that is older than this many swaps of its alias is refused as a conflict. */
+    static final int SWAPS_KEPT = 100;
+
+    private static final String VERSION = "aliases-version";
+    private static final String FORMER = "former/";
+
+    /** Stands for the aliases that were made before they had versions. */
+    private static final long UNVERSIONED = 1;
+
+    /** @param generation that of the index's name */
+    record Target(@Nullable String index, int generation, long until) {}
+
+    /** @param targets newest first */
+    record Past(List<Target> targets, boolean complete) {}
+
+    private @Nullable Aliases known;
+
+    /** Cheap unless the version has changed since the last call. */
+    public Aliases of(ClusterState state) {
+        if (!state.isCreated()) {
+            return Aliases.NONE;
+        }
+        long version = storedVersion(state);
+        if (known == null || known.version() < version) {
+            Map<String, Aliases.Alias> byName = byName(state);
+            known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName);
+        }
+        return known;
+    }
+
+    private static Map<String, Aliases.Alias> byName(ClusterState state) {
+        Map<String, Aliases.Alias> byName = new TreeMap<>();
+        for (String name : Names.all(state)) {
+            List<Names.Target> targets = Names.of(state, name).targets();
+            Past past = pastOf(state, name);
+            if (!targets.isEmpty() || !past.targets().isEmpty()) {
+                List<Aliases.Former> former = past.targets().stream()
+                        .map(target -> new Aliases.Former(target.index(), target.until(), exists(state, target)))
+                        .toList();
+                byName.put(name, new Aliases.Alias(Names.writeIndex(name, targets), former, past.complete()));
+            }
+        }
+        return byName;
+    }
+
+    /** It must change only with the version, so it does not ask whether a write has created the index yet. */
+    private static boolean exists(ClusterState state, Target target) {
+        return target.index() != null
+                && Names.of(state, target.index()).generation() == target.generation()
+                && !Names.isAlias(state, target.index());
+    }
+
+    /** The version that every writer has to know before the changes so far are complete. */
+    public static long storedVersion(ClusterState state) {
+        Stored stored = state.values().get(VERSION);
+        return stored == null ? 0 : Wire.decode(stored.bytes(), Long.class);
+    }
+
+    /** Adds the next version to a command that takes the names' turn. */
+    static void advance(ClusterState state, Map<String, byte[]> writes) {
+        writes.put(VERSION, Wire.encode(nextVersion(state)));
+    }
+
+    /** Adds to such a command that a name's writes no longer go to {@code index}. */
+    static void moved(ClusterState state, String name, @Nullable String index, Map<String, byte[]> writes) {
+        Past past = pastOf(state, name);
+        Target left =
+                new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state));
+        List<Target> targets = Stream.concat(Stream.of(left), past.targets().stream())
+                .limit(SWAPS_KEPT)
+                .toList();
+        writes.put(FORMER + name, Wire.encode(new Past(targets, past.targets().size() < SWAPS_KEPT)));
+        advance(state, writes);
+    }
+
+    private static long nextVersion(ClusterState state) {
+        return Math.max(storedVersion(state), UNVERSIONED) + 1;
+    }
+
+    private static Past pastOf(ClusterState state, String name) {
+        Stored stored = state.values().get(FORMER + name);
+        return stored == null ? new Past(List.of(), true) : Wire.decode(stored.bytes(), Past.class);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.shardlog.protocol;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which index takes the writes to each name. A sender resolves names itself, since the index is part of the shard's hash,
+ * and says in each {@link Append} which version it used. A writer that knows a later one logs nothing new of it. So a stale
+ * copy costs a resend, never a write to the wrong index.
+ *
+ * @param version rises whenever a name's writes are sent elsewhere, or an index is deleted
+ * @param byName the names that are or were aliases; any other stands for itself
+ */
+public record Aliases(long version, Map<String, Alias> byName) {
+    public static final Aliases NONE = new Aliases(0, Map.of());
+
+    /**
+     * @param index null if it has no write index
+     * @param former newest first
+     * @param complete false once the oldest of {@code former} have been forgotten
+     */
+    public record Alias(@Nullable String index, List<Former> former, boolean complete) {}
+
+    /**
+     * Where a name's writes went before the version {@code until}.
+     *
+     * @param exists whether that index has not been deleted since
+     */
+    public record Former(@Nullable String index, long until, boolean exists) {}
+
+    /** Asks a writer for its copy. */
+    @WireName("writer.aliases")
+    public record Lookup() implements Request<Aliases>, Request.FromClient {
+        @Override
+        public boolean writes() {
+            return false;
+        }
+    }
+
+    /** Null for an alias that has no write index. */
+    public @Nullable String indexOf(String name) {
+        Alias alias = byName.get(name);
+        return alias == null ? name : alias.index();
+    }
+
+    /** What {@link #indexOf} gave in an earlier version. */
+    public @Nullable String indexAt(String name, long earlier) {
+        String index = indexOf(name);
+        for (Former former : formerOf(name)) {
+            if (earlier < former.until()) {
+                index = former.index();
+            }
+        }
+        return index;
+    }
+
+    public List<Former> formerOf(String name) {
+        Alias alias = byName.get(name);
+        return alias == null ? List.of() : alias.former();
+    }
+
+    public boolean isComplete(String name) {
+        Alias alias = byName.get(name);
+        return alias == null || alias.complete();
+    }
+
+    /** Whether a write that was once resolved to {@code index} may still go there, and will not bring it back from deletion. */
+    public boolean mayStay(String name, String index) {
+        return index.equals(indexOf(name))
+                || formerOf(name).stream().anyMatch(former -> former.exists() && index.equals(former.index()));
+    }
+
+    public static Failure noWriteIndex(String alias) {
+        return Failure.invalid("no write index is defined for alias [" + alias + "]");
+    }
+
+    /** For writes that were logged in part, and whose rest has nowhere to go. */
+    public static Failure lostWriteIndex(String alias) {
+        return Failure.conflict("some of the writes went to an index that has been deleted since, and alias [" + alias
+                + "] has no write index for the others");
+    }
+}

@@ -1,0 +1,98 @@
+package dev.shardlog.query;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Carries out a request that changes indexes or aliases, at most once. It lives on a loop. */
+final class NameChanger {
+    /** @param outcome known by now, and no conflict */
+    private record Commit(NameChange change, Command.Put command, CompletableFuture<ClusterState> outcome) {}
+
+    private final Access access;
+    private final DocumentClient documents;
+    private final DropFinisher finisher;
+
+    NameChanger(DocumentClient documents, DropFinisher finisher) {
+        this.access = documents.access;
+        this.documents = documents;
+        this.finisher = finisher;
+    }
+
+    /**
+     * An acknowledged write creates its index only when it is applied. So a plan that misses an index, or gives an alias a
+     * name that seems free, waits for that. If it waits in vain, such a write is rejected, on record.
+     */
+    CompletableFuture<Done> changeOnceApplied(Consumer<NameChange> plan) {
+        return access.read(state -> mayMeetNewIndex(plan, state))
+                .thenCompose(wait -> wait ? documents.awaitApplied().exceptionally(Access::ignore) : Done.now())
+                .thenCompose(ready -> change(plan));
+    }
+
+    private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
+        NameChange trial = new NameChange(state);
+        try {
+            plan.accept(trial);
+            return trial.takesFreeName();
+        } catch (Failure refused) {
+            return refused.label().equals(Names.noSuchIndex("").label());
+        }
+    }
+
+    /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
+    CompletableFuture<Done> change(Consumer<NameChange> plan) {
+        return access.persist(() -> access.metadata.sync().thenCompose(state -> commit(plan, state)))
+                .exceptionallyCompose(this::refuse)
+                .thenCompose(commit -> commit.outcome()
+                        .thenCompose(
+                                state -> commit.change().redirects() ? complete(commit.command(), state) : Done.now()));
+    }
+
+    private CompletableFuture<Commit> commit(Consumer<NameChange> plan, ClusterState state) {
+        NameChange change = new NameChange(state);
+        plan.accept(change);
+        Command.Put command = change.command(ProducerId.issue(access.loop, access.metadata.nowMicros()));
+        CompletableFuture<ClusterState> outcome = access.metadata.commit(command, ReplicaSelector.PATIENCE);
+        return outcome.handle((after, error) -> {
+            if (error != null && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
+                throw Failure.retryable(Failure.of(error).getMessage());
+            }
+            return new Commit(change, command, outcome);
+        });
+    }
+
+    /** Something may be missing because this is the resend of a swap, whose sender will then take it to be complete. */
+    private CompletableFuture<Commit> refuse(Throwable error) {
+        Failure refusal = Failure.of(error);
+        return refusal.kind() == Failure.Kind.NOT_FOUND
+                ? access.persist(() -> finisher.fence(access.metadata.state()))
+                        .thenCompose(fenced -> failedFuture(refusal))
+                : failedFuture(refusal);
+    }
+
+    /** Waits until every writer knows of a change, and clears the names whose generation it ended. */
+    private CompletableFuture<Done> complete(Command.Put command, ClusterState state) {
+        return access.persist(() -> finisher.fence(state))
+                .thenCompose(fenced -> Futures.all(command.writes().keySet().stream()
+                        .filter(key -> key.startsWith(Names.CLEARING))
+                        .map(key -> access.persist(() -> finisher.clear(key.substring(Names.CLEARING.length()))))
+                        .toList()))
+                .handle((cleared, error) -> {
+                    if (error != null) {
+                        throw Failure.unknown(
+                                "the change is stored, and will be complete once every shard takes writes: "
+                                        + Failure.of(error).getMessage());
+                    }
+                    return Done.DONE;
+                });
+    }
+}

@@ -1,0 +1,24 @@
+package dev.shardlog.gateway.calls;
+
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.IndexClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives changes of indexes and aliases their way to the writers. */
+public record DropLog(ClusterCalls cluster) implements IndexClient.Log {
+    @Override
+    public CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs) {
+        return cluster.append(new Numbered(producer, 1, drops, deadlineNs, Numbered.Sender.CLIENT))
+                .thenApply(Appended::all);
+    }
+
+    @Override
+    public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
+        return cluster.fenceAliases(version, deadlineNs);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.shardlog.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.query.IndexerMessages;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class AliasesTest {
+    private static final String SWAP = """
+            {'actions': [{'remove': {'index': 'shop-1', 'alias': 'live', 'must_exist': true}},
+                         {'add': {'index': 'shop-2', 'alias': 'live'}}]}""";
+
+    @AutoClose
+    private final Served served = new Served();
+
+    AliasesTest() {
+        served.send("PUT", "/shop-1", "{'aliases':{'live':{}}}");
+        served.send("PUT", "/shop-2", "{}");
+    }
+
+    private List<String> indexesOf(String alias) {
+        return List.copyOf(served.get("/_alias/" + alias).json().propertyNames());
+    }
+
+    private CompletableFuture<Served.Answer> start(String method, String path, String body) {
+        return served.start(
+                method, path, body.replace('\'', '"').getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
+    }
+
+    @Test
+    void aSwapToAPatternThatMatchesNothingChangesNothing() {
+        served.send(
+                        "POST",
+                        "/_aliases",
+                        "{'actions':[{'add':{'index':'next-*','alias':'live'}},{'remove_index':{'index':'shop-1'}}]}")
+                .isRefusal(404, "[next-*]");
+
+        assertThat(indexesOf("live")).containsExactly("shop-1");
+    }
+
+    @Test
+    void aPatternInAnActionMatchesNoAlias() {
+        served.send("PUT", "/withdrawn", "{'aliases':{'shop-archive':{}}}");
+        served.send("POST", "/_aliases", "{'actions':[{'add':{'index':'shop-*','alias':'front'}}]}");
+
+        assertThat(indexesOf("front")).containsExactly("shop-1", "shop-2");
+        served.send("PUT", "/shop-archive/_alias/front", "").isRefusal(400, "is an alias");
+    }
+
+    @Test
+    void neitherASwapNorItsResendIsAnsweredForGoodUntilEveryWriterKnows() {
+        served.change(cluster -> cluster.silent.add("writer-2"));
+
+        // Whichever comes second finds the alias gone.
+        List<CompletableFuture<Served.Answer>> copies =
+                List.of(start("POST", "/_aliases", SWAP), start("POST", "/_aliases", SWAP));
+        copies.forEach(copy -> copy.join().isRefusal(503, "have not confirmed"));
+
+        served.change(cluster -> cluster.silent.clear());
+        served.send("POST", "/_aliases", SWAP).isRefusal(404, "missing");
+    }
+
+    @Test
+    void noReadThroughAnAliasIsAnsweredWhileTheMetadataCannotConfirmIt() {
+        served.change(cluster -> {
+            cluster.gets = get -> completedFuture(new IndexerMessages.Found(true, null, Long.MAX_VALUE));
+            cluster.metadataDown = true;
+        });
+
+        List.of(
+                        start("GET", "/live/_doc/a", ""),
+                        start("POST", "/live/_mget", "{'ids':['a']}"),
+                        start("GET", "/live/_count", ""),
+                        start("GET", "/li*/_search", ""),
+                        start("GET", "/perhaps-new/_search", ""))
+                .forEach(read -> read.join().isRefusal(503, "the metadata"));
+        assertThat(served.get("/shop-1/_doc/a").json().required("found").booleanValue())
+                .isFalse();
+    }
+}

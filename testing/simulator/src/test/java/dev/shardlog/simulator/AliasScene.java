@@ -1,0 +1,135 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.Router;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.NameChange;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A simulated cluster with no indexers, whose names are changed as a gateway would. Each write has an id of its own. */
+final class AliasScene {
+    static final String SHOP = "shop";
+
+    /** Where the log has a write. */
+    record Place(String index, Ack ack) {}
+
+    final World world;
+    final SimCluster cluster;
+    final Clients clients;
+    final SimNode app;
+
+    private final SimCluster.Running admin;
+    private final Router fencer;
+    private int writes;
+
+    AliasScene(long seed) {
+        world = new World(seed);
+        cluster = new SimCluster(world, new SimCluster.Shape(6, 3, 1, 3, 3, 2), BROKERS);
+        cluster.awaitGreen();
+        clients = new Clients(cluster);
+        clients.consumer("keeps-the-log", false);
+        app = world.start("app");
+        admin = cluster.attach("admin");
+        fencer = clients.router(admin.node());
+    }
+
+    Router gateway(String name) {
+        return clients.router(world.start(name));
+    }
+
+    Producer producer(String name) {
+        SimNode node = world.start(name);
+        return new Producer(node, clients.router(node), ProducerOptions.DEFAULT.withAuditFraction(0.1));
+    }
+
+    List<Write> writes(String name, int count) {
+        return Stream.generate(() -> Write.upsert(name, "id-" + writes++, "{}"))
+                .limit(count)
+                .toList();
+    }
+
+    static Consumer<NameChange> creating(String index) {
+        return change -> change.create(new Mappings(), index, Map.of());
+    }
+
+    static Consumer<NameChange> pointing(String index) {
+        return change -> {
+            Names.of(change.before(), SHOP).targets().forEach(old -> change.removeAlias(SHOP, old.index()));
+            change.addAlias(SHOP, new Names.Target(index, null));
+        };
+    }
+
+    static Consumer<NameChange> deleting(String index) {
+        return change -> change.delete(index);
+    }
+
+    /** Returns once every shard's writer knows of the change. */
+    void change(Consumer<NameChange> plan) {
+        world.await(fence(commit(plan)));
+    }
+
+    /** Frees the name of a deleted index. */
+    void finishDeleting(String index) {
+        world.await(admin.metadata().commit(new Command.Put(Map.of(), Map.of(), List.of(Names.CLEARING + index))));
+    }
+
+    private long commit(Consumer<NameChange> plan) {
+        NameChange change = new NameChange(world.await(persist(admin.metadata()::sync)));
+        plan.accept(change);
+        ClusterState after = world.await(admin.metadata().commit(change.command(ProducerId.issue(app))));
+        return AliasHistory.storedVersion(after);
+    }
+
+    private CompletableFuture<Done> fence(long version) {
+        return persist(() -> fencer.fenceAliases(version, admin.node().nowNs() + 1_000_000_000)
+                .thenApply(fenced -> Done.DONE));
+    }
+
+    <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {
+        return app.retry(Duration.ofMillis(20), () -> true, attempt);
+    }
+
+    /** By id. It fails the test if any is there twice. */
+    Map<String, Place> readLog() {
+        cluster.awaitGreen();
+        LogReader reader = Clients.readerOn(admin);
+        Map<String, Place> log = new HashMap<>();
+        clients.finish().forEach((shard, tail) -> {
+            for (long next = 0; next < tail; ) {
+                long from = next;
+                for (LogRecord record : world.await(
+                                persist(() -> reader.read(shard, from, 1 << 20, Duration.ofSeconds(1), false)))
+                        .records()) {
+                    Place place = new Place(record.write().index(), new Ack(shard, next++, record.timestamp()));
+                    assertThat(log.put(record.write().id(), place))
+                            .as("an earlier copy of %s at %s", record.write().id(), place)
+                            .isNull();
+                }
+            }
+        });
+        return log;
+    }
+}

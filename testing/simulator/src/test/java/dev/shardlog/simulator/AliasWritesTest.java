@@ -1,0 +1,199 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.AliasScene.SHOP;
+import static dev.shardlog.simulator.AliasScene.creating;
+import static dev.shardlog.simulator.AliasScene.deleting;
+import static dev.shardlog.simulator.AliasScene.pointing;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.Router;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Scripted meetings of a write and a change of its alias. */
+class AliasWritesTest {
+    private static final Duration PATIENCE = Duration.ofMillis(1800);
+
+    private final AliasScene scene = new AliasScene(1);
+    private final Router first = scene.gateway("gateway-1");
+    private final Router second = scene.gateway("gateway-2");
+    private final ProducerId producer = ProducerId.issue(scene.app);
+    private final List<Write> writes = scene.writes(SHOP, 30);
+
+    AliasWritesTest() {
+        scene.change(creating("old").andThen(creating("new")));
+    }
+
+    private List<Ack> append(Router gateway, long sequence, List<Write> request) {
+        return scene.world.await(gateway.appendNumbered(producer, sequence, request, PATIENCE));
+    }
+
+    private Wires.Rule holdAppends(String from) {
+        String writer = scene.cluster.state().shard(0).owner();
+        return scene.world
+                .wires()
+                .hold(message -> message.request() instanceof Append
+                        && message.from().equals(from)
+                        && message.to().equals(writer));
+    }
+
+    /** The rule holds the rest of it. */
+    private Wires.Rule appendInPart() {
+        append(first, 1, scene.writes("other", 1));
+        Wires.Rule held = holdAppends("gateway-1");
+        assertThatThrownBy(() -> append(first, 2, writes)).hasMessageContaining("in time");
+        assertThat(scene.readLog()).hasSizeBetween(2, writes.size());
+        return held;
+    }
+
+    private List<String> indexesOf(List<Write> request, List<Ack> acks) {
+        scene.world.runFor(Duration.ofSeconds(1));
+        Map<String, AliasScene.Place> log = scene.readLog();
+        List<AliasScene.Place> places =
+                request.stream().map(write -> log.get(write.id())).toList();
+        assertThat(places).map(AliasScene.Place::ack).isEqualTo(acks);
+        return places.stream().map(AliasScene.Place::index).toList();
+    }
+
+    @Test
+    void aResendAfterASwapFinishesItsRequestInTheOldIndex() {
+        scene.change(pointing("old"));
+        Wires.Rule held = appendInPart();
+        scene.change(pointing("new"));
+
+        List<Ack> acks = append(second, 2, writes);
+        held.lift();
+        assertThat(append(first, 2, writes)).isEqualTo(acks);
+        assertThat(indexesOf(writes, acks)).containsOnly("old");
+
+        List<Write> next = scene.writes(SHOP, 30);
+        assertThat(indexesOf(next, append(first, 3, next))).containsOnly("new");
+    }
+
+    @Test
+    void whenAnAliasReplacesTheIndexTheRestOfARequestGoesToTheNewOne() {
+        scene.change(creating(SHOP));
+        Wires.Rule held = appendInPart();
+        scene.change(deleting(SHOP).andThen(pointing("new")));
+
+        List<Ack> acks = append(second, 2, writes);
+        held.lift();
+        scene.change(pointing("old"));
+        assertThat(append(scene.gateway("gateway-3"), 2, writes)).isEqualTo(acks);
+        assertThat(append(first, 2, writes)).isEqualTo(acks);
+        assertThat(indexesOf(writes, acks)).containsOnly(SHOP, "new");
+    }
+
+    @Test
+    void theRestOfARequestIsNotLoggedAgainWhenItsFirstIndexHasComeBack() {
+        scene.change(pointing("old"));
+        appendInPart();
+        scene.change(pointing("new").andThen(deleting("old")));
+        List<Ack> acks = append(second, 2, writes);
+
+        scene.finishDeleting("old");
+        scene.change(creating("old").andThen(pointing("old")));
+        assertThat(indexesOf(writes, append(second, 2, writes))).containsOnly("old", "new");
+        assertThat(append(second, 2, writes)).isEqualTo(acks);
+    }
+
+    @Test
+    void aNodeThatMissedTheSwapAnswersAResendAsTheOthersDo() {
+        append(first, 1, scene.writes("other", 1));
+        scene.change(pointing("new"));
+        List<Ack> acks = append(second, 2, writes);
+
+        assertThat(append(first, 2, writes)).isEqualTo(acks);
+        assertThat(indexesOf(writes, acks)).containsOnly("new");
+    }
+
+    @Test
+    void aLateCopyOfAnEarlierRequestIsNotLoggedInTheNewIndex() {
+        scene.change(pointing("old"));
+        List<Write> one = writes.stream()
+                .filter(write -> write.to("old").shard(6) != write.to("new").shard(6))
+                .limit(1)
+                .toList();
+        List<Ack> acks = append(first, 1, one);
+        append(first, 2, scene.writes(SHOP, 30));
+        scene.change(pointing("new"));
+
+        assertThatThrownBy(() -> append(second, 1, one)).hasMessageContaining("later sequence");
+        assertThat(indexesOf(one, acks)).containsOnly("old");
+    }
+
+    @Test
+    void anAliasWithNoWriteIndexRefusesOnlyWhatIsNotInTheLog() {
+        scene.change(pointing("old"));
+        List<Ack> acks = append(first, 1, writes);
+        scene.change(change -> change.addAlias(SHOP, new Names.Target("new", null)));
+
+        assertThat(append(second, 1, writes)).isEqualTo(acks);
+        assertThatThrownBy(() -> append(first, 2, scene.writes(SHOP, 30)))
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.kind()).isEqualTo(Failure.Kind.INVALID));
+        assertThat(scene.readLog()).hasSameSizeAs(writes);
+    }
+
+    @Test
+    void aProducerIsRefusedOnlyWhileItsAliasHasNoWriteIndex() {
+        scene.change(pointing("old").andThen(change -> change.addAlias(SHOP, new Names.Target("new", null))));
+        Producer java = scene.producer("java");
+        assertThatThrownBy(() -> scene.world.await(java.append(writes))).hasMessageContaining("no write index");
+        assertThat(scene.readLog()).isEmpty();
+
+        scene.change(pointing("new"));
+        assertThat(indexesOf(writes, scene.world.await(java.append(writes)))).containsOnly("new");
+    }
+
+    @Test
+    void aProducersCallsBeforeItsLastLoggedOneStayWithTheOldIndex() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes(SHOP, 1)));
+        Wires.Rule held = holdAppends("java");
+        CompletableFuture<List<Ack>> before = java.append(writes);
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(pointing("new"));
+        List<Write> later = scene.writes(SHOP, 30);
+        CompletableFuture<List<Ack>> after = java.append(later);
+        scene.world.runFor(Duration.ofMillis(100));
+        held.lift();
+
+        assertThat(indexesOf(writes, scene.world.await(before))).containsOnly("old");
+        assertThat(indexesOf(later, scene.world.await(after))).containsOnly("new");
+    }
+
+    @Test
+    void aSwapIsNotCompleteWhileAWriterThatMissedItCanLog() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes(SHOP, 30)));
+        String deaf = scene.cluster.state().shard(0).owner();
+        scene.world
+                .wires()
+                .drop(message -> message.to().equals(deaf) && message.from().startsWith("metadata"));
+        scene.world.after(Duration.ofSeconds(3), () -> scene.cluster.node(deaf).kill());
+        scene.change(pointing("new"));
+
+        List<Write> one = writes.stream()
+                .filter(write -> write.to("old").shard(6) == 0)
+                .limit(1)
+                .toList();
+        assertThat(scene.world.await(java.append(one)).getFirst().shard())
+                .isEqualTo(one.getFirst().to("new").shard(6))
+                .isNotZero();
+    }
+}
