@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.SdkGlobalTime;
 import software.amazon.awssdk.http.SdkHttpMethod;
 
 class SkewedStoreTest {
@@ -44,6 +46,12 @@ class SkewedStoreTest {
         public CompletableFuture<HttpServer.Reply> answer(HttpServer.Call call) {
             return CompletableFuture.completedFuture(new HttpServer.Reply(200, Map.of(), "value".getBytes(UTF_8)));
         }
+    }
+
+    /** The SDK passes the last correction on to every client that the JVM makes later. */
+    @AfterEach
+    void forgetTheCorrection() {
+        SdkGlobalTime.setGlobalTimeOffset(0);
     }
 
     @ParameterizedTest
