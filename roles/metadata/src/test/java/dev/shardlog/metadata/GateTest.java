@@ -1,5 +1,9 @@
 package dev.shardlog.metadata;
 
+import java.util.ArrayList;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -234,5 +238,55 @@ final class GateTest {
         MetadataMember.create(disk, Rig.CREATE);
         assertThatThrownBy(() -> MetadataMember.create(disk, Rig.CREATE))
                 .hasMessageContaining("holds a cluster already");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberWithAWrongListDoesNotSplitTheStore(boolean withTwoStrangers) {
+        Rig rig = Rig.running(12, 3);
+        rig.write(rig.client(), 0, 10);
+        rig.settle();
+        List<Address> wrong = new ArrayList<>(rig.addresses.subList(0, 1));
+        if (withTwoStrangers) {
+            List<SimNode> strangers = List.of(rig.world.start("x1", rig.nodes[0].disk().copy()), rig.world.start("x2"));
+            strangers.forEach(node -> wrong.add(node.address()));
+            strangers.forEach(node -> new MetadataMember(node, node.network(), node.disk(), node.address(), wrong, Rig.SMALL));
+        }
+        rig.start(0, rig.nodes[0].disk(), wrong, Rig.SMALL);
+        assertWaits(rig, 0, "a list of members that keeps most of");
+        rig.write(rig.client(), 10, 20);
+        rig.restart(0);
+        assertThat(rig.written()).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void allMembersMayMoveWithTheirDisks(int size) {
+        Rig rig = Rig.running(13, size);
+        rig.write(rig.client(), 0, 10);
+        rig.all().forEach(rig::losePower);
+        List<SimNode> moved = rig.all().mapToObj(member -> rig.world.start("moved" + member, rig.nodes[member].disk())).toList();
+        List<Address> listed = moved.stream().map(SimNode::address).toList();
+        moved.forEach(node -> new MetadataMember(node, node.network(), node.disk(), node.address(), listed, Rig.SMALL));
+        rig.runMillis(3000);
+        SimNode node = rig.world.start("node");
+        assertThat(rig.world.await(new MetadataClient(node, node.network(), listed).sync()).fences()).hasSize(10);
+    }
+
+    @Test
+    void aNodeWithNoCopyFindsAMemberByNameWhileTwoDisksAreLost() {
+        Rig rig = Rig.running(14, 3);
+        Member lost = new Member("metadata-2", Role.METADATA, "a", "", rig.addresses.get(1), "", 1, Liveness.UP);
+        rig.world.await(rig.client().commit(new MemberCommand.Join(lost, 0)));
+        rig.settle();
+        rig.all().forEach(rig::losePower);
+        rig.all().forEach(member -> rig.start(member, member == 0 ? rig.nodes[0].disk() : rig.emptyDisk()));
+        MetadataClient restarted = rig.client();
+        assertWaits(rig, 0, "empty or damaged");
+        assertThat(rig.world.await(restarted.locate("broker-1"))).isEmpty();
+        Address found = rig.world.await(restarted.locate("metadata-2")).orElseThrow();
+        rig.world.await(restarted.declareLost(found));
+        rig.settle();
+        assertThat(rig.world.await(restarted.sync()).members()).containsKey("metadata-2");
     }
 }

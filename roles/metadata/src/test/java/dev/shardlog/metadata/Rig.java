@@ -67,12 +67,16 @@ final class Rig {
 
     /** Starts a member, in place of any earlier run. */
     void start(int member, SimDisk disk) {
+        start(member, disk, addresses, tuning);
+    }
+
+    void start(int member, SimDisk disk, List<Address> listed, MetadataTuning tuned) {
         if (nodes[member] != null) {
             nodes[member].kill();
         }
         SimNode node = world.start("m" + member, disk);
         nodes[member] = node;
-        members[member] = new MetadataMember(node, node.network(), disk, node.address(), addresses, tuning);
+        members[member] = new MetadataMember(node, node.network(), disk, node.address(), listed, tuned);
     }
 
     void restart(int member) {

@@ -1,0 +1,83 @@
+package dev.shardlog.metadata;
+
+import java.util.Arrays;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.cluster.ClusterState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.testkit.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+/**
+ * Each release wrote its two fixtures with its own classes: a log of 600 random commands of every kind, refused ones
+ * too, and the state that it made of them. If a change to a command fails this, keep the old rule for old logs.
+ */
+final class OldLogTest {
+    private static byte[] fixture(String release, String kind) throws IOException {
+        try (InputStream in = requireNonNull(OldLogTest.class.getResourceAsStream("/release-" + release + "." + kind + ".log"))) {
+            return in.readAllBytes();
+        }
+    }
+
+    private static SimDisk diskWith(Rig rig, byte[] file, int frames) throws IOException {
+        int end = StoreFormat.HEADER_BYTES;
+        for (int frame = 0; frame < frames && end < file.length; frame++) {
+            end += StoreFormat.HEADER_BYTES + Bytes.getInt(file, end);
+        }
+        SimDisk disk = rig.emptyDisk();
+        disk.replace(MemberStore.FILE, Arrays.copyOf(file, end));
+        return disk;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void logsOfDifferentLengthsOpenToTheStateOfTheirReleaseThroughAPowerLossAtAnyStep(String release) throws IOException {
+        byte[] log = fixture(release, "commands");
+        ClusterState expected = MemberStore.read(diskWith(new Rig(0, 1), fixture(release, "snapshot"), 1), Release.CURRENT)
+                .image()
+                .latest();
+        assertThat(expected.version()).isGreaterThan(400);
+        int crashes = 0;
+        for (int steps = 0; steps < 20; steps++) {
+            Rig rig = new Rig(steps, 3);
+            for (int member = 0; member < 3; member++) {
+                int frames = List.of(Integer.MAX_VALUE, 20, 5).get((member + steps) % 3);
+                rig.start(member, diskWith(rig, log, frames), rig.addresses, MetadataTuning.DEFAULT);
+                // The first write comes once the gate is passed, so some members have migrated and some have not.
+                rig.nodes[member].disk().losePowerAfter(steps + member);
+            }
+            rig.runMillis(300);
+            crashes += (int) rig.all().filter(member -> !rig.nodes[member].alive()).count();
+            for (int member = 0; member < 3; member++) {
+                rig.nodes[member].disk().losePowerAfter(-1);
+                rig.losePower(member);
+                rig.start(member, rig.nodes[member].disk(), rig.addresses, MetadataTuning.DEFAULT);
+            }
+            rig.settle();
+            assertThat(rig.world.await(rig.client().sync())).isEqualTo(expected);
+            rig.settle();
+            assertThat(rig.members).allMatch(member -> member.state().equals(expected));
+        }
+        assertThat(crashes).isGreaterThan(10);
+    }
+
+    @Test
+    void anOldMemberOfThreeDoesNotStartAlone() throws IOException {
+        Rig rig = new Rig(1, 1);
+        rig.start(0, diskWith(rig, fixture("0.2.0", "commands"), 2));
+        rig.runMillis(5000);
+        assertThat(rig.waitingFor(0)).contains("names most of the cluster's 3");
+    }
+
+    /** Nodes of different releases compare it, and files store it. */
+    @Test
+    void theChecksumOfAStateNeverChanges() throws IOException {
+        Image image = MemberStore.read(diskWith(new Rig(0, 1), fixture("0.2.0", "snapshot"), 1), Release.CURRENT).image();
+        assertThat(image.snapshot().ledger().checked().checksum()).isEqualTo(-4930736621712769814L);
+    }
+}

@@ -1,0 +1,153 @@
+package dev.shardlog.metadata;
+
+import java.util.ArrayList;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import java.util.List;
+import java.util.Map;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataClient;
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.testkit.SimNode;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import dev.shardlog.testkit.Wires;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** A command acts at most once, however late or often its copies arrive. */
+final class SessionsTest {
+    private static final int CAPACITY = 16;
+
+    private final Rig rig = Rig.running(1, 3, new MetadataTuning(16, 8, 2048, CAPACITY, Release.CURRENT));
+    private final Wires wires = rig.world.wires();
+    private final SimNode node = rig.world.start("node");
+    private final MetadataClient client = rig.client(node);
+    private final MetadataClient other = rig.client();
+    private final List<CommitCommand> sent = new ArrayList<>();
+
+    SessionsTest() {
+        rig.world.await(client.sync());
+        wires.drop(message -> message.from().equals("node") && message.request() instanceof CommitCommand commit && !sent.add(commit));
+    }
+
+    private static Command create(String key) {
+        return new Command.Put(Map.of(key, 0L), Map.of(key, new byte[1]), List.of());
+    }
+
+    private static Command remove(String key) {
+        return new Command.Put(Map.of(), Map.of(), List.of(key));
+    }
+
+    private static Command exclude(boolean excluded) {
+        return new Command.Signed("operator", 0, new OrderCommand.Exclude("objects", excluded));
+    }
+
+    private ClusterState commit(MetadataClient through, Command command) {
+        return rig.world.await(through.commit(command));
+    }
+
+    /** Delivers the first command that the node sent, again. */
+    private @Nullable Refusal lateCopy() {
+        return rig.world
+                .await(node.network().call(rig.addresses.get(rig.leader()), sent.getFirst(), Duration.ofSeconds(1)))
+                .refusal();
+    }
+
+    private void giveUpOn(Command command) {
+        Wires.Rule lost = wires.drop(message -> message.from().equals("node") && message.request() instanceof CommitCommand);
+        assertThatThrownBy(() -> commit(client, command)).hasMessageContaining("did not answer");
+        lost.lift();
+    }
+
+    private ClusterState state() {
+        return rig.world.await(other.sync());
+    }
+
+    @Test
+    void aLateCopyBringsNothingBackEvenAfterARestartOfEveryMember() {
+        commit(client, create("token"));
+        commit(other, remove("token"));
+        rig.write(other, 0, 40);
+        rig.all().forEach(rig::losePower);
+        rig.all().forEach(member -> rig.start(member, member == 0 ? rig.emptyDisk() : rig.nodes[member].disk()));
+        rig.settle();
+        assertThat(lateCopy()).as("the first outcome").isNull();
+        assertThat(state().values()).isEmpty();
+    }
+
+    @Test
+    void aLateCopyOfARefusedCommandIsRefusedAgain() {
+        commit(other, create("token"));
+        assertThatThrownBy(() -> commit(client, create("token"))).hasMessage("'token' has changed");
+        commit(other, remove("token"));
+        assertThat(requireNonNull(lateCopy()).message()).isEqualTo("'token' has changed");
+        assertThat(state().values()).isEmpty();
+    }
+
+    @Test
+    void theSenderLearnsTheFirstOutcomeFromTheNextLeader() {
+        Wires.Rule unheard = wires.drop(message -> message.answer() && message.request() instanceof CommitCommand);
+        CompletableFuture<ClusterState> created = client.commit(create("index"), Duration.ofSeconds(10));
+        rig.runMillis(3000);
+        rig.nodes[rig.leader()].kill();
+        unheard.lift();
+        assertThat(rig.world.await(created).values()).containsOnlyKeys("index");
+        assertThat(state().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aForgottenSessionsLateCopyIsRefusedAndItsNextCommandIsNot() {
+        commit(client, create("token"));
+        commit(other, remove("token"));
+        for (int fence = 0; fence < 10 * CAPACITY; fence++) {
+            commit(rig.client(), new MemberCommand.Fence(fence));
+        }
+        assertThat(requireNonNull(lateCopy()).kind()).isEqualTo(Failure.Kind.UNKNOWN);
+        commit(client, create("next"));
+        assertThat(requireNonNull(lateCopy()).kind()).isEqualTo(Failure.Kind.UNKNOWN);
+        assertThat(state().values()).containsOnlyKeys("next");
+    }
+
+    @Test
+    void sessionsThatOnlyEverFailLeaveRoomForOthers() {
+        commit(other, create("taken"));
+        for (int attempt = 0; attempt < 2 * CAPACITY; attempt++) {
+            assertThatThrownBy(() -> commit(rig.client(), create("taken"))).hasMessage("'taken' has changed");
+        }
+        assertThat(commit(rig.client(), create("free")).values()).containsKey("free");
+    }
+
+    @Test
+    @Tag("trap-47")
+    void aCommandThatWasGivenUpDoesNotLandAfterItsSendersNext() {
+        giveUpOn(create("token"));
+        commit(client, remove("token"));
+        assertThat(lateCopy()).isNotNull();
+        assertThat(state().values()).isEmpty();
+    }
+
+    @Test
+    @Tag("trap-47")
+    void anOrderThatWasGivenUpDoesNotLandAfterAnOrderThroughAnotherNode() {
+        giveUpOn(exclude(true));
+        commit(other, exclude(false));
+        assertThat(lateCopy()).isNotNull();
+        assertThat(state().backend("objects").excluded()).isFalse();
+    }
+
+    @Test
+    void ordersThatAreGivenTogetherAllLandOnce() {
+        List<MetadataClient> gateways = List.of(client, other, rig.client());
+        rig.world.await(Futures.all(gateways.stream().map(each -> each.commit(exclude(true))).toList()));
+        assertThat(state().version()).isEqualTo(1 + gateways.size());
+    }
+}
