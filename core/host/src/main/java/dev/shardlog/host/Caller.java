@@ -47,14 +47,14 @@ final class Caller extends Connection {
             Handshake handshake,
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
-            Backlog.Share backlog) {
+            Backlog backlog) {
         super(loop);
         this.loop = loop;
         this.handshake = handshake;
         this.clients = clients;
         this.challenge = handshake.challenge();
         this.services = services;
-        this.backlog = backlog;
+        this.backlog = backlog.share(() -> close(Failure.unknown("its answers are not being read")));
     }
 
     @Override
@@ -164,8 +164,14 @@ final class Caller extends Connection {
     private void pump() {
         while (!unsent.isEmpty() && (channel().isWritable() || !channel().isActive())) {
             ByteBuf frame = unsent.remove();
-            backlog.remove(frame.readableBytes());
-            send(frame);
+            int size = frame.readableBytes();
+            if (size <= Backlog.SMALL_MESSAGE_BYTES) {
+                backlog.remove(size);
+                send(frame);
+            } else {
+                // The socket's own buffer takes one frame of any size, so a large one counts until it has left.
+                send(frame, () -> backlog.remove(size));
+            }
         }
     }
 }

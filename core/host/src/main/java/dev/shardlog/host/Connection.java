@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -57,13 +58,28 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         frameLimit = maxFrameBytes;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught.
     final void send(ByteBuf frame) {
+        write(frame, channel().voidPromise());
+    }
+
+    /** {@code gone} runs once the frame has left this process, or has been dropped. */
+    final void send(ByteBuf frame, Runnable gone) {
+        write(frame, channel().newPromise().addListener(written -> {
+            gone.run();
+            if (!written.isSuccess()) {
+                close(Failure.unknown(Sockets.describe(written.cause())));
+            }
+        }));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A failed write reaches exceptionCaught, or the promise's listener.
+    private void write(ByteBuf frame, ChannelPromise promise) {
         if (closed) {
             frame.release();
+            promise.trySuccess();
             return;
         }
-        channel().write(frame, channel().voidPromise());
+        channel().write(frame, promise);
         if (!flushDue) {
             flushDue = true;
             loop.atEndOfTurn(() -> {

@@ -53,7 +53,7 @@ public final class SocketNetwork implements Network {
                         dialer.handshake(),
                         clients,
                         services,
-                        dialer.backlog().share()))));
+                        dialer.backlog()))));
         return new Address(address.host(), port);
     }
 
