@@ -171,6 +171,15 @@ public final class HttpApi implements AutoCloseable {
         return done("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null);
     }
 
+    public CompletableFuture<SettingList> settings() {
+        return json("GET", "/_log/settings", null, SettingList.class);
+    }
+
+    /** Changes all of these settings, or none. */
+    public CompletableFuture<SettingList> set(Map<String, String> settings) {
+        return json("PUT", "/_log/settings", settings, SettingList.class);
+    }
+
     public CompletableFuture<TokenList> tokens() {
         return json("GET", "/_tokens", null, TokenList.class);
     }

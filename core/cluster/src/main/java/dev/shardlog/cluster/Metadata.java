@@ -1,5 +1,8 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.runtime.Address;
+import java.util.Optional;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.Map;
@@ -46,4 +49,11 @@ public interface Metadata {
 
     /** What each running node last said of itself, by name. */
     CompletableFuture<Map<String, Condition>> conditions();
+
+    /** The address of the metadata member of this name. It needs no leader, and no copy of the state. */
+    default CompletableFuture<Optional<Address>> locate(String member) {
+        return completedFuture(Optional.ofNullable(state().members().get(member))
+                .filter(known -> known.role() == Role.METADATA)
+                .map(Member::address));
+    }
 }

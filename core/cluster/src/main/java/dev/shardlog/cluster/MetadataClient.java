@@ -213,8 +213,12 @@ public final class MetadataClient implements Metadata {
                         .toList());
     }
 
-    /** The address of the metadata member of this name, from the disk of any member. It needs no leader. */
+    /** A node that has no copy asks the members, which answer from their disks. */
+    @Override
     public CompletableFuture<Optional<Address>> locate(String member) {
+        if (state().isCreated()) {
+            return Metadata.super.locate(member);
+        }
         return askAll(new LocateMember(member), Optional::of, Optional.<Address>empty())
                 .thenApply(found ->
                         found.values().stream().flatMap(Optional::stream).findFirst());

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
@@ -17,7 +18,7 @@ public sealed interface SettingsCommand extends Command {
             }
             if (retentionMillis != null && retentionMillis != draft.settings.retentionMillis()) {
                 draft.settings = draft.settings.retaining(retentionMillis);
-                draft.note(0, "set the retention to " + retentionMillis + " ms");
+                draft.note(0, "set the retention to " + Periods.spell(retentionMillis));
             }
         }
 

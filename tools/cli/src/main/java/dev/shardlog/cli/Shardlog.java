@@ -9,6 +9,7 @@ import dev.shardlog.cli.nodes.RunCommand;
 import dev.shardlog.cli.nodes.UpCommand;
 import dev.shardlog.cli.operate.ConsumersCommand;
 import dev.shardlog.cli.operate.DeclareLostCommand;
+import dev.shardlog.cli.operate.SetCommand;
 import dev.shardlog.cli.operate.DrainCommand;
 import dev.shardlog.cli.operate.FallbackCommand;
 import dev.shardlog.cli.operate.HistoryCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RemoveCommand.class,
             DrainCommand.class,
             DeclareLostCommand.class,
+            SetCommand.class,
             TestCommand.class,
             ReleaseCommand.class
         })

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Member;
@@ -76,25 +77,21 @@ public final class ClusterEndpoints {
     }
 
     /**
-     * Metadata members that wait for another have no leader, so they are told directly. A node that has never heard
-     * from them knows no names, so their addresses do as well.
+     * Metadata members that wait for another have no leader, so they are told directly. Their addresses do as well as their names.
      */
     public CompletableFuture<Reply> declareLost(ApiCall call) {
         String name = call.variable("node");
-        Member member = metadata.state().members().get(name);
-        if (member == null ? !name.contains(":") : member.role() != Role.METADATA) {
-            return recordLost(call, name);
+        if (name.contains(":")) {
+            return cluster.stopWaitingFor(Address.parse(name)).thenApply(told -> {
+                if (told.isEmpty()) {
+                    throw Failure.conflict("no metadata member is waiting for " + name);
+                }
+                return Replies.acknowledged();
+            });
         }
-        return cluster.stopWaitingFor(member == null ? Address.parse(name) : member.address())
-                .thenCompose(told -> {
-                    if (!told.isEmpty()) {
-                        return completedFuture(Replies.acknowledged());
-                    }
-                    if (member == null) {
-                        throw Failure.conflict("no metadata member is waiting for " + name);
-                    }
-                    return recordLost(call, name);
-                });
+        return metadata.locate(name)
+                .thenCompose(member -> member.map(cluster::stopWaitingFor).orElseGet(() -> completedFuture(List.of())))
+                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : completedFuture(Replies.acknowledged()));
     }
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */

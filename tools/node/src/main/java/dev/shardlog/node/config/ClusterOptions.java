@@ -1,5 +1,7 @@
 package dev.shardlog.node.config;
 
+import java.util.Optional;
+import dev.shardlog.runtime.Periods;
 import static dev.shardlog.node.config.YamlFiles.YAML;
 import static dev.shardlog.node.config.YamlFiles.check;
 
@@ -45,7 +47,6 @@ public record ClusterOptions(
 
     private static final int MAX_SHARDS = 4096;
     private static final int MAX_NODES_OF_A_ROLE = 1000;
-    private static final Pattern PERIOD = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
 
     public static final ClusterOptions DEFAULT =
             new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false, false, false);
@@ -96,16 +97,9 @@ public record ClusterOptions(
 
     /** Reads a period such as {@code 500ms} or {@code 48h}. An error names {@code key}. */
     public static Duration period(String key, String text) {
-        Matcher parts = PERIOD.matcher(text);
-        check(parts.matches(), key, "must be a period such as 5s, 30m, 48h or 7d, not " + text);
-        long count = Long.parseLong(parts.group(1));
-        return switch (parts.group(2)) {
-            case "ms" -> Duration.ofMillis(count);
-            case "s" -> Duration.ofSeconds(count);
-            case "m" -> Duration.ofMinutes(count);
-            case "h" -> Duration.ofHours(count);
-            default -> Duration.ofDays(count);
-        };
+        Optional<Duration> period = Periods.parse(text);
+        check(period.isPresent(), key, "must be " + Periods.EXPECTED + ", not " + text);
+        return period.orElseThrow();
     }
 
     private static void within(String key, int value, int least, int most) {

@@ -1,0 +1,83 @@
+package dev.shardlog.gateway.operate;
+
+import dev.shardlog.cluster.ClusterState;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import dev.shardlog.runtime.Failure;
+import java.util.List;
+import dev.shardlog.loglet.Registry.Liveness;
+import java.util.Map;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.runtime.Periods;
+import dev.shardlog.cluster.SettingsCommand;
+import java.util.TreeMap;
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.Surveyor;
+import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.JsonBody;
+import dev.shardlog.gateway.http.Replies;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.client.api.SettingList;
+
+/** Shows and changes the settings of a running cluster. */
+public final class SettingsEndpoints {
+    private static final String FORMAT = "format";
+    private static final String RETENTION = "retention";
+    private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
+
+    private final Operators operators;
+    private final Surveyor surveyor;
+
+    public SettingsEndpoints(Operators operators, Surveyor surveyor) {
+        this.operators = operators;
+        this.surveyor = surveyor;
+    }
+
+    public CompletableFuture<Reply> list(ApiCall call) {
+        return surveyor.synced().thenApply(SettingsEndpoints::reply);
+    }
+
+    public CompletableFuture<Reply> set(ApiCall call) {
+        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION);
+        Long retentionMillis = body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
+        return surveyor.synced()
+                .thenCompose(state -> operators.commit(
+                        call,
+                        new SettingsCommand.Configure(
+                                body.has(FORMAT) ? format(body.text(FORMAT), state) : null, retentionMillis)))
+                .thenApply(SettingsEndpoints::reply);
+    }
+
+    private static int format(String text, ClusterState state) {
+        if (text.equals("latest")) {
+            return latestFormat(state);
+        }
+        if (!text.matches("[0-9]{1,9}")) {
+            throw Failure.invalid("'" + FORMAT + "' must be 'latest' or a number, not " + text);
+        }
+        return Integer.parseInt(text);
+    }
+
+    private static Duration retention(String text) {
+        return Periods.parse(text)
+                .filter(period -> period.compareTo(LONGEST_RETENTION) <= 0)
+                .orElseThrow(() -> Failure.invalid("'" + RETENTION + "' must be " + Periods.EXPECTED + ", up to "
+                        + LONGEST_RETENTION.toDays() + "d, not " + text));
+    }
+
+    /** Not this node's own, which may be the one that is left to upgrade. */
+    private static int latestFormat(ClusterState state) {
+        return state.members().values().stream()
+                .filter(member -> member.liveness() != Liveness.LOST)
+                .mapToInt(Member::format)
+                .reduce(state.format(), Math::max);
+    }
+
+    private static Reply reply(ClusterState state) {
+        Map<String, String> settings = new TreeMap<>(Map.of(
+                FORMAT, String.valueOf(state.format()), RETENTION, Periods.spell(state.settings().retentionMillis())));
+        int latest = latestFormat(state);
+        return Replies.ok(
+                new SettingList(settings, latest, latest > state.format() ? state.nodesBelowFormat(latest) : List.of()));
+    }
+}
