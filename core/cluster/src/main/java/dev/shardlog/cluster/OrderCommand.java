@@ -21,10 +21,6 @@ public sealed interface OrderCommand extends Command {
             this(ifVersion, to, shards, pacing);
         }
 
-        public Switch(long unusedId, long ifVersion, String to, List<Integer> shards) {
-            this(ifVersion, to, shards);
-        }
-
         public Switch(long ifVersion, String to, List<Integer> shards) {
             this(ifVersion, to, shards, null);
         }

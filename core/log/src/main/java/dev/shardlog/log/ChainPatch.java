@@ -25,6 +25,9 @@ public record ChainPatch(int dropped, Chain changed) {
         if (old == now) {
             return new ChainPatch(0, part(after, List.of()));
         }
+        if (old.isEmpty()) {
+            return new ChainPatch(0, after);
+        }
         int dropped = 0;
         while (dropped < old.size()
                 && (now.isEmpty()

@@ -114,7 +114,7 @@ class ShardsTest {
     @Test
     void onlyAnOrderWithNoConditionIsRetriedAfterARace() {
         Consumer<FakeCluster> race = cluster -> cluster.beforeCommits.add(() ->
-                cluster.apply(new OrderCommand.Switch(9, cluster.state.order().version(), "objects", List.of(3))));
+                cluster.apply(new OrderCommand.Switch(cluster.state.order().version(), "objects", List.of(3))));
         served.change(race);
         order("{'to': 'objects', 'shards': '0', 'if_version': 0}").isRefusal(409, "the latest is 1");
         served.change(race);
