@@ -2,6 +2,7 @@ package dev.shardlog.client.api;
 
 import java.util.List;
 import java.util.Map;
+
 /**
  * The settings that can change while a cluster runs.
  *

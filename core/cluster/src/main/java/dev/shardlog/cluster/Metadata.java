@@ -1,11 +1,12 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.runtime.Address;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's handle on the metadata store. It lives on the node's loop. */

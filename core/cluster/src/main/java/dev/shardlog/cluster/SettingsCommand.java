@@ -1,7 +1,7 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,13 @@
 package dev.shardlog.host;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Bounds the bytes that wait to be sent. One stalled peer may hold a fixed amount, and all of them together a larger
  * one. Neither bound touches a peer that keeps up, and small messages such as seals have some room beyond both.
@@ -96,7 +98,8 @@ final class Backlog {
 
     private void makeRoom(int size) {
         while (totalBytes + size > ceilingBytes && !evictable.isEmpty()) {
-            Collections.max(evictable, Comparator.comparingLong(share -> share.bytes)).evict();
+            Collections.max(evictable, Comparator.comparingLong(share -> share.bytes))
+                    .evict();
         }
     }
 }

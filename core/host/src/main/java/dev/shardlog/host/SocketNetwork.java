@@ -48,12 +48,7 @@ public final class SocketNetwork implements Network {
                 loop,
                 address,
                 dialer.tls()::acceptBinary,
-                () -> List.of(new Caller(
-                        loop,
-                        dialer.handshake(),
-                        clients,
-                        services,
-                        dialer.backlog()))));
+                () -> List.of(new Caller(loop, dialer.handshake(), clients, services, dialer.backlog()))));
         return new Address(address.host(), port);
     }
 

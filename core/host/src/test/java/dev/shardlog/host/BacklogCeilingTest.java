@@ -1,10 +1,12 @@
 package dev.shardlog.host;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 final class BacklogCeilingTest {
     private static final int CEILING = 256 << 20;
     private static final int ANSWER = 1 << 20;

@@ -2,9 +2,10 @@ package dev.shardlog.runtime;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** Periods as operators write them, such as {@code 5s} or {@code 7d}. */
 public final class Periods {
     /** For messages about a text that is no period. */

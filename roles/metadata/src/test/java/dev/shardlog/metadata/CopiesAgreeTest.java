@@ -1,21 +1,23 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.runtime.Condition;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import dev.shardlog.loglet.Registry.Liveness;
-import java.util.Map;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimNode;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Changes a byte of a copy in memory, as a bug or a bad chip would. */
 final class CopiesAgreeTest {
     private final Rig rig = Rig.running(1, 3, MetadataTuning.DEFAULT);
@@ -39,13 +41,15 @@ final class CopiesAgreeTest {
     void aNodeWhoseCopyDiffersSaysSoAndFetchesAnother() {
         SimNode node = rig.world.start("w1");
         MetadataClient client = rig.client(node);
-        new Membership(node, client, new Member("w1", Role.WRITER, "a", "", node.address(), "", 0, Liveness.UP)).report(Condition.READY);
+        new Membership(node, client, new Member("w1", Role.WRITER, "a", "", node.address(), "", 0, Liveness.UP))
+                .report(Condition.READY);
         rig.runMillis(1000);
         spoil(client.state());
         put("spoiled");
         rig.runMillis(1000);
         assertThat(client.state()).isEqualTo(operator.state());
-        assertThat(requireNonNull(rig.world.await(operator.conditions()).get("w1")).problems())
+        assertThat(requireNonNull(rig.world.await(operator.conditions()).get("w1"))
+                        .problems())
                 .singleElement()
                 .asString()
                 .contains("failed its checksum");
@@ -62,7 +66,10 @@ final class CopiesAgreeTest {
             put("spoiled");
         }
         rig.runMillis(rowIsWritten ? 3000 : 8000);
-        assertThat(rig.members[member].condition().problems()).singleElement().asString().contains("failed its checksum");
+        assertThat(rig.members[member].condition().problems())
+                .singleElement()
+                .asString()
+                .contains("failed its checksum");
         put("later");
         rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());

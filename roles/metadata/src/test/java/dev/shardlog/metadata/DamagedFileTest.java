@@ -1,13 +1,15 @@
 package dev.shardlog.metadata;
 
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.cluster.Release;
 import dev.shardlog.testkit.SimDisk;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.shardlog.testkit.Wires;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 final class DamagedFileTest {
     private final Rig rig = Rig.running(1, 3, MetadataTuning.DEFAULT);
 

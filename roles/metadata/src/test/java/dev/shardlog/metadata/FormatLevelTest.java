@@ -1,29 +1,32 @@
 package dev.shardlog.metadata;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.shardlog.cluster.Command;
-import java.util.List;
-import dev.shardlog.loglet.Registry.Liveness;
-import java.util.Map;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
-import java.util.Optional;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
+
 /** Upgrades node by node to a made-up release, whose level 2 brings the command {@code Exclude}. */
 final class FormatLevelTest {
     private static final Release NEXT = new Release(2, Map.of(OrderCommand.Exclude.class, 2));
-    private static final Command NEW_COMMAND = new Command.Signed("operator", 0, new OrderCommand.Exclude("objects", true));
+    private static final Command NEW_COMMAND =
+            new Command.Signed("operator", 0, new OrderCommand.Exclude("objects", true));
     private static final Command RAISE = new SettingsCommand.Configure(2, null);
 
     private final Rig rig = Rig.running(1, 3);
@@ -73,17 +76,24 @@ final class FormatLevelTest {
 
         startWriter("w1", NEXT);
         assertThat(rig.world.await(upgraded.commit(RAISE)).format()).isEqualTo(2);
-        assertThat(rig.world.await(upgraded.commit(NEW_COMMAND)).backend("objects").excluded()).isTrue();
+        assertThat(rig.world
+                        .await(upgraded.commit(NEW_COMMAND))
+                        .backend("objects")
+                        .excluded())
+                .isTrue();
         assertRefused(upgraded, new SettingsCommand.Configure(1, null), "cannot be lowered");
         assertThat(stops).isEmpty();
 
         String refusal = "this cluster is at format 2, and this release of shardlog knows formats up to 1";
         startWriter("w1", Release.CURRENT);
-        assertThatThrownBy(() -> startMember(0, rig.nodes[0].disk(), Release.CURRENT)).hasMessageContaining(refusal);
+        assertThatThrownBy(() -> startMember(0, rig.nodes[0].disk(), Release.CURRENT))
+                .hasMessageContaining(refusal);
         rig.start(0, rig.emptyDisk());
         rig.nodes[0].onFatal(stops::add);
         rig.runMillis(5000);
-        assertThat(stops).hasSize(2).allMatch(stop -> String.valueOf(stop.getMessage()).contains(refusal));
+        assertThat(stops)
+                .hasSize(2)
+                .allMatch(stop -> String.valueOf(stop.getMessage()).contains(refusal));
         assertThat(rig.world.await(upgraded.sync()).fences()).hasSize(60);
     }
 }

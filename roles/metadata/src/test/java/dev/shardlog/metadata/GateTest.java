@@ -1,17 +1,16 @@
 package dev.shardlog.metadata;
 
-import java.util.ArrayList;
-import dev.shardlog.loglet.Registry.Liveness;
-import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Role;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.SimDisk;
@@ -19,6 +18,7 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -248,9 +248,11 @@ final class GateTest {
         rig.settle();
         List<Address> wrong = new ArrayList<>(rig.addresses.subList(0, 1));
         if (withTwoStrangers) {
-            List<SimNode> strangers = List.of(rig.world.start("x1", rig.nodes[0].disk().copy()), rig.world.start("x2"));
+            List<SimNode> strangers =
+                    List.of(rig.world.start("x1", rig.nodes[0].disk().copy()), rig.world.start("x2"));
             strangers.forEach(node -> wrong.add(node.address()));
-            strangers.forEach(node -> new MetadataMember(node, node.network(), node.disk(), node.address(), wrong, Rig.SMALL));
+            strangers.forEach(
+                    node -> new MetadataMember(node, node.network(), node.disk(), node.address(), wrong, Rig.SMALL));
         }
         rig.start(0, rig.nodes[0].disk(), wrong, Rig.SMALL);
         assertWaits(rig, 0, "a list of members that keeps most of");
@@ -265,12 +267,17 @@ final class GateTest {
         Rig rig = Rig.running(13, size);
         rig.write(rig.client(), 0, 10);
         rig.all().forEach(rig::losePower);
-        List<SimNode> moved = rig.all().mapToObj(member -> rig.world.start("moved" + member, rig.nodes[member].disk())).toList();
+        List<SimNode> moved = rig.all()
+                .mapToObj(member -> rig.world.start("moved" + member, rig.nodes[member].disk()))
+                .toList();
         List<Address> listed = moved.stream().map(SimNode::address).toList();
         moved.forEach(node -> new MetadataMember(node, node.network(), node.disk(), node.address(), listed, Rig.SMALL));
         rig.runMillis(3000);
         SimNode node = rig.world.start("node");
-        assertThat(rig.world.await(new MetadataClient(node, node.network(), listed).sync()).fences()).hasSize(10);
+        assertThat(rig.world
+                        .await(new MetadataClient(node, node.network(), listed).sync())
+                        .fences())
+                .hasSize(10);
     }
 
     @Test

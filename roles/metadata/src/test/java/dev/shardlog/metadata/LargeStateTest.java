@@ -1,42 +1,43 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.runtime.Address;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
-import dev.shardlog.runtime.Disk;
-import java.time.Duration;
-import dev.shardlog.cluster.MetadataProtocol.FetchState;
-import java.nio.file.Files;
-import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
-import java.io.IOException;
-import dev.shardlog.log.Link;
-import java.util.List;
-import dev.shardlog.loglet.Registry.Liveness;
-import java.util.Map;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
-import dev.shardlog.runtime.Network;
-import java.nio.file.Path;
-import dev.shardlog.cluster.Transfers.Piece;
-import dev.shardlog.loglet.Placement;
-import dev.shardlog.runtime.Request;
+import dev.shardlog.cluster.MetadataProtocol.FetchState;
+import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.log.Segment;
-import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.cluster.Settings;
-import dev.shardlog.testkit.SimNode;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.shardlog.cluster.Transfers;
-import java.util.TreeMap;
-import dev.shardlog.runtime.Wire;
-import dev.shardlog.testkit.Wires;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.host.FolderDisk;
+import dev.shardlog.log.Link;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Disk;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Wire;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A stalled consumer keeps every segment, and 2.7 million of them pass the largest message. */
 final class LargeStateTest {
@@ -45,8 +46,10 @@ final class LargeStateTest {
 
     private static ClusterState withLongChains() {
         ClusterState state = ClusterState.UNCREATED
-                .apply(new Command.Create(new Settings("c", SHARDS, 0, 10_000, new TreeMap<>()), Rig.CREATE.backends(), "objects"))
-                .apply(new MemberCommand.Join(new Member("w1", Role.WRITER, "", "", new Address("w1", 1), "", 1, Liveness.UP), 0))
+                .apply(new Command.Create(
+                        new Settings("c", SHARDS, 0, 10_000, new TreeMap<>()), Rig.CREATE.backends(), "objects"))
+                .apply(new MemberCommand.Join(
+                        new Member("w1", Role.WRITER, "", "", new Address("w1", 1), "", 1, Liveness.UP), 0))
                 .apply(new ConsumerCommand.Subscribe("stalled"));
         Placement place = new Placement(List.of(new Placement.Holder("object-log-1", 1)));
         Segment.End end = new Segment.End(2, 0, 200);
@@ -68,10 +71,16 @@ final class LargeStateTest {
         MemberStore.write(disk, new Image(2, new Image.Snapshot(ROLLS, 2, withLongChains()), List.of()));
         assertThat(Files.size(folder.resolve(MemberStore.FILE))).isGreaterThan(Network.MAX_MESSAGE_BYTES);
         SimNode node = rig.world.start("m0");
-        MetadataMember member = new MetadataMember(node, node.network(), disk, node.address(), rig.addresses, MetadataTuning.DEFAULT);
+        MetadataMember member =
+                new MetadataMember(node, node.network(), disk, node.address(), rig.addresses, MetadataTuning.DEFAULT);
         MetadataClient client = rig.client();
-        rig.world.runUntil(Duration.ofSeconds(45), "a starting node to have the state", () -> client.state().isCreated());
-        assertThat(client.state().shards()).hasSize(SHARDS).allMatch(shard -> shard.chain().segments().size() == ROLLS);
+        rig.world.runUntil(
+                Duration.ofSeconds(45),
+                "a starting node to have the state",
+                () -> client.state().isCreated());
+        assertThat(client.state().shards())
+                .hasSize(SHARDS)
+                .allMatch(shard -> shard.chain().segments().size() == ROLLS);
         assertThat(client.state().shards().equals(member.state().shards())).isTrue();
     }
 
@@ -82,7 +91,8 @@ final class LargeStateTest {
         MetadataClient client = rig.client();
         Wires.Rule cutOff = rig.world.wires().isolate("m" + rig.follower(1));
         for (int key = 0; key < 60; key++) {
-            rig.world.await(client.commit(new Command.Put(Map.of(), Map.of("k" + key, new byte[100 << 10]), List.of())));
+            rig.world.await(
+                    client.commit(new Command.Put(Map.of(), Map.of("k" + key, new byte[100 << 10]), List.of())));
         }
         cutOff.lift();
         rig.settle();
@@ -95,7 +105,8 @@ final class LargeStateTest {
         Duration limit = Duration.ofSeconds(1);
         for (Request<Piece> request : List.<Request<Piece>>of(new FetchState(0), new Gate.HandOver(true))) {
             Transfers.Source source = each -> probe.network().call(leader, each, limit);
-            rig.world.await(source.ask(request).thenCompose(first -> Transfers.fetch(source, first, piece -> sizes.add(piece.length))));
+            rig.world.await(source.ask(request)
+                    .thenCompose(first -> Transfers.fetch(source, first, piece -> sizes.add(piece.length))));
         }
         sizes.add(Wire.encode(rig.world.await(probe.network().call(leader, new FollowCommands(0), limit))).length);
         assertThat(sizes).hasSizeGreaterThan(50).allMatch(size -> size < 2 * Transfers.PIECE_BYTES);

@@ -1,25 +1,28 @@
 package dev.shardlog.metadata;
 
-import java.util.Arrays;
-import dev.shardlog.runtime.Bytes;
-import dev.shardlog.cluster.ClusterState;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.shardlog.cluster.Release;
-import dev.shardlog.testkit.SimDisk;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.runtime.Bytes;
+import dev.shardlog.testkit.SimDisk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /**
  * Each release wrote its two fixtures with its own classes: a log of 600 random commands of every kind, refused ones
  * too, and the state that it made of them. If a change to a command fails this, keep the old rule for old logs.
  */
 final class OldLogTest {
     private static byte[] fixture(String release, String kind) throws IOException {
-        try (InputStream in = requireNonNull(OldLogTest.class.getResourceAsStream("/release-" + release + "." + kind + ".log"))) {
+        try (InputStream in =
+                requireNonNull(OldLogTest.class.getResourceAsStream("/release-" + release + "." + kind + ".log"))) {
             return in.readAllBytes();
         }
     }
@@ -36,9 +39,11 @@ final class OldLogTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
-    void logsOfDifferentLengthsOpenToTheStateOfTheirReleaseThroughAPowerLossAtAnyStep(String release) throws IOException {
+    void logsOfDifferentLengthsOpenToTheStateOfTheirReleaseThroughAPowerLossAtAnyStep(String release)
+            throws IOException {
         byte[] log = fixture(release, "commands");
-        ClusterState expected = MemberStore.read(diskWith(new Rig(0, 1), fixture(release, "snapshot"), 1), Release.CURRENT)
+        ClusterState expected = MemberStore.read(
+                        diskWith(new Rig(0, 1), fixture(release, "snapshot"), 1), Release.CURRENT)
                 .image()
                 .latest();
         assertThat(expected.version()).isGreaterThan(400);
@@ -52,7 +57,8 @@ final class OldLogTest {
                 rig.nodes[member].disk().losePowerAfter(steps + member);
             }
             rig.runMillis(300);
-            crashes += (int) rig.all().filter(member -> !rig.nodes[member].alive()).count();
+            crashes +=
+                    (int) rig.all().filter(member -> !rig.nodes[member].alive()).count();
             for (int member = 0; member < 3; member++) {
                 rig.nodes[member].disk().losePowerAfter(-1);
                 rig.losePower(member);
@@ -77,7 +83,8 @@ final class OldLogTest {
     /** Nodes of different releases compare it, and files store it. */
     @Test
     void theChecksumOfAStateNeverChanges() throws IOException {
-        Image image = MemberStore.read(diskWith(new Rig(0, 1), fixture("0.2.0", "snapshot"), 1), Release.CURRENT).image();
+        Image image = MemberStore.read(diskWith(new Rig(0, 1), fixture("0.2.0", "snapshot"), 1), Release.CURRENT)
+                .image();
         assertThat(image.snapshot().ledger().checked().checksum()).isEqualTo(-4930736621712769814L);
     }
 }

@@ -133,7 +133,9 @@ final class RandomFaultsTest {
         }
 
         private void observe(ClusterState state) {
-            assertThat(state.fences().size()).as("each write makes one version").isEqualTo(Math.max(0, state.version() - 1));
+            assertThat(state.fences().size())
+                    .as("each write makes one version")
+                    .isEqualTo(Math.max(0, state.version() - 1));
             newestSeen = Math.max(newestSeen, state.version());
             ClusterState first = byVersion.computeIfAbsent(state.version(), version -> state);
             assertThat(state.equals(first))

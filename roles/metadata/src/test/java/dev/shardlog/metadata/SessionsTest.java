@@ -1,28 +1,30 @@
 package dev.shardlog.metadata;
 
-import java.util.ArrayList;
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
-import java.util.List;
-import java.util.Map;
-import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataClient;
-import org.jspecify.annotations.Nullable;
-import dev.shardlog.cluster.OrderCommand;
-import dev.shardlog.cluster.MetadataProtocol.Refusal;
-import dev.shardlog.cluster.Release;
-import dev.shardlog.testkit.SimNode;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
-import dev.shardlog.testkit.Wires;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
+import dev.shardlog.cluster.MetadataProtocol.Refusal;
+import dev.shardlog.cluster.OrderCommand;
+import dev.shardlog.cluster.Release;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
 /** A command acts at most once, however late or often its copies arrive. */
 final class SessionsTest {
     private static final int CAPACITY = 16;
@@ -36,7 +38,9 @@ final class SessionsTest {
 
     SessionsTest() {
         rig.world.await(client.sync());
-        wires.drop(message -> message.from().equals("node") && message.request() instanceof CommitCommand commit && !sent.add(commit));
+        wires.drop(message -> message.from().equals("node")
+                && message.request() instanceof CommitCommand commit
+                && !sent.add(commit));
     }
 
     private static Command create(String key) {
@@ -63,7 +67,8 @@ final class SessionsTest {
     }
 
     private void giveUpOn(Command command) {
-        Wires.Rule lost = wires.drop(message -> message.from().equals("node") && message.request() instanceof CommitCommand);
+        Wires.Rule lost =
+                wires.drop(message -> message.from().equals("node") && message.request() instanceof CommitCommand);
         assertThatThrownBy(() -> commit(client, command)).hasMessageContaining("did not answer");
         lost.lift();
     }
@@ -147,7 +152,8 @@ final class SessionsTest {
     @Test
     void ordersThatAreGivenTogetherAllLandOnce() {
         List<MetadataClient> gateways = List.of(client, other, rig.client());
-        rig.world.await(Futures.all(gateways.stream().map(each -> each.commit(exclude(true))).toList()));
+        rig.world.await(Futures.all(
+                gateways.stream().map(each -> each.commit(exclude(true))).toList()));
         assertThat(state().version()).isEqualTo(1 + gateways.size());
     }
 }

@@ -1,10 +1,11 @@
 package dev.shardlog.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.ProducerOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.shardlog.client.ProducerOptions;
 
 final class WrongListTest {
     @Test

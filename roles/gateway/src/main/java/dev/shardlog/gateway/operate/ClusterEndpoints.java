@@ -1,12 +1,10 @@
 package dev.shardlog.gateway.operate;
 
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.Role;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -17,6 +15,7 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Offload;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The cluster's health and its nodes. */

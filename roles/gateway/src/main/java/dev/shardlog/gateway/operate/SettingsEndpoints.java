@@ -1,23 +1,23 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.ClusterState;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.shardlog.runtime.Failure;
-import java.util.List;
-import dev.shardlog.loglet.Registry.Liveness;
-import java.util.Map;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.runtime.Periods;
 import dev.shardlog.cluster.SettingsCommand;
-import java.util.TreeMap;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.host.HttpServer.Reply;
-import dev.shardlog.client.api.SettingList;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Periods;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Shows and changes the settings of a running cluster. */
 public final class SettingsEndpoints {
@@ -39,7 +39,8 @@ public final class SettingsEndpoints {
 
     public CompletableFuture<Reply> set(ApiCall call) {
         JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION);
-        Long retentionMillis = body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
+        Long retentionMillis =
+                body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
                 .thenCompose(state -> operators.commit(
                         call,
@@ -75,9 +76,12 @@ public final class SettingsEndpoints {
 
     private static Reply reply(ClusterState state) {
         Map<String, String> settings = new TreeMap<>(Map.of(
-                FORMAT, String.valueOf(state.format()), RETENTION, Periods.spell(state.settings().retentionMillis())));
+                FORMAT,
+                String.valueOf(state.format()),
+                RETENTION,
+                Periods.spell(state.settings().retentionMillis())));
         int latest = latestFormat(state);
-        return Replies.ok(
-                new SettingList(settings, latest, latest > state.format() ? state.nodesBelowFormat(latest) : List.of()));
+        return Replies.ok(new SettingList(
+                settings, latest, latest > state.format() ? state.nodesBelowFormat(latest) : List.of()));
     }
 }

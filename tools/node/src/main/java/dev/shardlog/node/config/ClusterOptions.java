@@ -1,17 +1,15 @@
 package dev.shardlog.node.config;
 
-import java.util.Optional;
-import dev.shardlog.runtime.Periods;
 import static dev.shardlog.node.config.YamlFiles.YAML;
 import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Periods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.node.ObjectNode;
 
