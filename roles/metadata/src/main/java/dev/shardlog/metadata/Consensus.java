@@ -67,7 +67,7 @@ final class Consensus {
         this.self = seat.self();
         this.store = store;
         this.feed = feed;
-        this.decider = new Decider(tuning.release(), tuning.sessionCapacity());
+        this.decider = new Decider(tuning.release(), tuning.sessionCapacity(), seat.members());
         RaftCodec codec = new RaftCodec(seat.members());
         this.scheduler = new RaftScheduler(loop, store::lastFlushNs);
         this.transport = new RaftTransport(loop, network, self, seat.members(), codec, transfers, tuning.release());

@@ -4,18 +4,23 @@ import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.Stamp;
 import dev.shardlog.cluster.Patch;
 import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's rules for a command: whether it may act, and what it changes. They run once, and only here. */
-record Decider(Release release, int sessionCapacity) {
+record Decider(Release release, int sessionCapacity, List<Address> voters) {
     private static final int MAX_REASON_CHARS = 1000;
     private static final Command NO_CHANGE = new Command.Put(Map.of(), Map.of(), List.of());
     private static final Refusal OVERTAKEN =
@@ -74,6 +79,7 @@ record Decider(Release release, int sessionCapacity) {
             throw Failure.conflict(
                     "the metadata leader knows formats up to " + release.format() + "; upgrade it first");
         }
+        requireVotersKept(before.state(), after);
         Patch.Step step = Patch.between(before, after);
         int bytes = step.patch().rows().length;
         if (bytes > MetadataProtocol.MAX_PATCH_BYTES) {
@@ -82,6 +88,28 @@ record Decider(Release release, int sessionCapacity) {
                     "a change of " + bytes + " bytes passes the limit of " + MetadataProtocol.MAX_PATCH_BYTES);
         }
         return step;
+    }
+
+    /** Health would no longer miss a member that was removed, while Raft still counted on it. */
+    private void requireVotersKept(ClusterState before, ClusterState after) {
+        if (!before.settings().equals(after.settings())) {
+            Map<Address, String> dropped = expectedVoters(before);
+            dropped.keySet().removeAll(expectedVoters(after).keySet());
+            if (!dropped.isEmpty()) {
+                throw Failure.conflict(String.join(", ", new TreeSet<>(dropped.values()))
+                        + " is still on the members' lists; take it off, and restart them, first");
+            }
+        }
+    }
+
+    private Map<Address, String> expectedVoters(ClusterState state) {
+        Map<Address, String> names = new HashMap<>();
+        for (Member member : state.members(Role.METADATA)) {
+            if (voters.contains(member.address()) && !state.isLeaving(member.name())) {
+                names.put(member.address(), member.name());
+            }
+        }
+        return names;
     }
 
     /** A command's bug fails that command, and not the leader. */

@@ -66,7 +66,7 @@ final class FormatLevelTest {
             assertRefused(upgraded, NEW_COMMAND, "needs format 2");
             assertRefused(upgraded, RAISE, "m2, w1; upgrade");
             startMember(member, rig.nodes[member].disk(), NEXT);
-            rig.write(member % 2 == 0 ? old : upgraded, 20 * member, 20 * member + 20);
+            rig.write(member % 2 == 0 ? old : upgraded, 20L * member, 20L * member + 20);
             assertThat(rig.world.await(old.sync())).isEqualTo(rig.world.await(upgraded.sync()));
         }
         assertRefused(old, NEW_COMMAND, "needs format 2");

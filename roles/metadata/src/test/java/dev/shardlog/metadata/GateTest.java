@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -295,5 +297,23 @@ final class GateTest {
         rig.world.await(restarted.declareLost(found));
         rig.settle();
         assertThat(rig.world.await(restarted.sync()).members()).containsKey("metadata-2");
+    }
+
+    @Test
+    void aMemberThatIsStillOnTheListCannotBeRemoved() {
+        Rig rig = Rig.running(15, 5);
+        MetadataClient client = rig.client();
+        for (Address address : rig.addresses) {
+            Member stopped = new Member(address.host(), Role.METADATA, "a", "", address, "", 1, Liveness.DOWN);
+            rig.world.await(client.commit(new MemberCommand.Join(stopped, 0)));
+        }
+        Command removal = new MemberCommand.Dismiss("m4");
+        assertThatThrownBy(() -> rig.world.await(client.commit(removal)))
+                .hasMessageContaining("m4 is still on the members' lists");
+        rig.all().forEach(member -> rig.nodes[member].kill());
+        List<Address> three = rig.addresses.subList(0, 3);
+        IntStream.range(0, 3).forEach(member -> rig.start(member, rig.nodes[member].disk(), three, Rig.SMALL));
+        rig.settle();
+        assertThat(rig.world.await(client.commit(removal)).isLeaving("m4")).isTrue();
     }
 }
