@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Set;
 
 /** The names of the files that a start finds, by kind. */
-record Folder(boolean hasRoot, Set<String> sheets, Set<String> objects) {
+record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
     /** Deletes drafts, and moves any object out from under a name of the inventory. It blocks. */
     static Folder survey(Disk disk, Janitor janitor) throws IOException {
         List<String> names = disk.names();
         Set<String> sheets = new LinkedHashSet<>();
         Set<String> objects = LinkedHashSet.newLinkedHashSet(names.size());
-        boolean hasRoot = false;
+        boolean hasRootOrSpare = false;
         for (String name : names) {
             if (name.endsWith(ObjectFile.DRAFT)) {
                 disk.delete(name);
@@ -28,15 +28,15 @@ record Folder(boolean hasRoot, Set<String> sheets, Set<String> objects) {
                 } else if (name.endsWith(Inventory.SUFFIX)) {
                     sheets.add(name);
                 } else {
-                    hasRoot |= name.equals(InventoryFiles.ROOT);
+                    hasRootOrSpare = true;
                 }
             }
         }
-        return new Folder(hasRoot, sheets, objects);
+        return new Folder(hasRootOrSpare, sheets, objects);
     }
 
     /** A disk that has lost only its root is not empty. */
     boolean isEmpty() {
-        return !hasRoot && sheets.isEmpty() && objects.isEmpty();
+        return !hasRootOrSpare && sheets.isEmpty() && objects.isEmpty();
     }
 }

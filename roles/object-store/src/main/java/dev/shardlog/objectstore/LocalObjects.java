@@ -126,6 +126,10 @@ final class LocalObjects {
         return inventory.coverage() == Coverage.BLANK;
     }
 
+    boolean hasCompleteInventory() {
+        return inventory.coverage() == Coverage.COMPLETE;
+    }
+
     /** Damaged files that may hold an entry of which nothing is known here. */
     List<String> unidentified() {
         return strays.unexplained(horizon(), () -> copies.values().stream().map(Copy::entry));
@@ -133,7 +137,7 @@ final class LocalObjects {
 
     /** A key that is lacking here has no object at or below it. */
     long horizon() {
-        return inventory.coverage() == Coverage.COMPLETE ? inventory.horizon() : 0;
+        return hasCompleteInventory() ? inventory.horizon() : 0;
     }
 
     long newestVersion() {

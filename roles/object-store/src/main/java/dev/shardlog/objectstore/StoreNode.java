@@ -44,8 +44,11 @@ final class StoreNode {
 
     /** Why this node is not whole, in words for an operator; empty if it is. */
     String waitingFor() {
-        if (!antiEntropy.waitingFor().isEmpty() || local.damaged().isEmpty()) {
+        if (!antiEntropy.waitingFor().isEmpty()) {
             return antiEntropy.waitingFor();
+        }
+        if (local.damaged().isEmpty()) {
+            return local.hasCompleteInventory() ? "" : "disk space, to record that it has caught up";
         }
         return "a sound copy of " + local.damaged().size() + " damaged or missing objects, such as '"
                 + local.damaged().first() + "'";

@@ -82,6 +82,19 @@ class FullStoreTest {
         assertThat(world.await(store.get(0, "a"))).contains(10);
     }
 
+    /** It would count as a second empty disk if another were replaced now. */
+    @Test
+    void anEmptyDiskIsNotWholeUntilItHasRecordedItsCatchUp() {
+        SimDisk tiny = store.emptyDisk();
+        tiny.setCapacity(100);
+        store.restart(0, tiny);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(store.nodes[0].waitingFor()).contains("disk space");
+
+        tiny.setCapacity(Long.MAX_VALUE);
+        store.awaitWhole();
+    }
+
     @Test
     void anEntryWithoutItsObjectIsNoSecondCopy() {
         store.disk(1).setCapacity(10_000);

@@ -102,6 +102,16 @@ class StorageFaultsTest {
     }
 
     @Test
+    void disksOfAnEmptyBucketThatLoseTheirRootsAreNotEmptyDisks() {
+        store.settle();
+        store.disk(0).loseFile(InventoryFiles.ROOT);
+        store.disk(1).loseFile(InventoryFiles.ROOT);
+        store.powerCycle();
+        putAndSettle("a");
+        expectMended("a");
+    }
+
+    @Test
     void anOldDiskBringsNothingBackAlthoughTheOthersHaveLostFilesAndOneItsInventory() {
         putAndSettle("kept", "deleted");
         SimDisk old = store.disk(2).copy();
