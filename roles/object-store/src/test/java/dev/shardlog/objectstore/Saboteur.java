@@ -34,6 +34,9 @@ final class Saboteur {
 
     /** {@code loser} is a node that has not made good the loss of its disk, or -1. */
     void strike(int node, int loser) {
+        if (store.disk(node).list().size() < 2) {
+            return; // To lose its only file is to lose the disk, which canSpare governs.
+        }
         Set<KeyVersion> elsewhere = soundBesides(node);
         Map<String, ObjectFile> sound = soundFiles(node);
         boolean mayForget = loser < 0 || forgetfulBesides(loser) == 0;
