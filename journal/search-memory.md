@@ -16,4 +16,5 @@ the reply as bytes, which makes a page cost twice its size. The sizes of objects
 A search had also turned every `IllegalArgumentException` into a 400, which hid that aggregations failed on an indexer with no document. Now only
 Lucene's named limits are the caller's fault, and boosts are checked before Lucene sees them.
 
-**Not counted:** Lucene's queue of the best hits, which copies each keyword that it sorts by.
+On real nodes with heaps of 256 and 320 MiB, 48 clients sent 400 large pages, multi-gets, multi-searches and aggregations over documents of
+100 KB. No node stopped; 108 got a 200, 284 a 429 and 8 a 503.

@@ -7,6 +7,7 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
@@ -36,13 +37,15 @@ public final class DocumentClient {
 
     final Access access;
 
+    private final SearchMemory memory;
     private final Gets gets;
     private final OutcomeFinder outcomes;
     private final Map<Integer, Long> floors = new TreeMap<>();
     private CompletableFuture<Done> raising = Done.now();
     private @Nullable CompletableFuture<Done> nextRaise;
 
-    DocumentClient(Access access, Network network) {
+    DocumentClient(Access access, Network network, SearchMemory memory) {
+        this.memory = memory;
         this.access = access;
         this.gets = new Gets(access, network);
         this.outcomes = new OutcomeFinder(access, network);
@@ -51,6 +54,11 @@ public final class DocumentClient {
     /** A request of one {@link Reader#get}. */
     public CompletableFuture<Got> get(String name, String id) {
         return read(List.of(name), reader -> reader.get(name, id));
+    }
+
+    /** Where callers count the documents that they hold. */
+    public SearchMemory memory() {
+        return memory;
     }
 
     /**

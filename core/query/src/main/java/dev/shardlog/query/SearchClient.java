@@ -49,7 +49,7 @@ public final class SearchClient {
         this.indexers = new ReplicaSelector(loop, network, metadata);
         this.scatter = new Scatter(loop, network, metadata);
         this.searching = new Searching(access, scatter, memory);
-        this.documents = new DocumentClient(access, network);
+        this.documents = new DocumentClient(access, network, memory);
     }
 
     public DocumentClient documents() {

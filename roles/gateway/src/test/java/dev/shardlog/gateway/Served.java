@@ -8,6 +8,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.query.SearchClient;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import java.net.URI;
@@ -53,11 +54,15 @@ final class Served implements AutoCloseable {
 
     /** With a negative number of indexers, the cluster is not created. */
     Served(int indexers, HttpServer.Limits limits) {
+        this(indexers, limits, new SearchMemory(1 << 30));
+    }
+
+    Served(int indexers, HttpServer.Limits limits, SearchMemory memory) {
         Gateway gateway = loop.call(() -> {
             if (indexers >= 0) {
                 cluster.create(indexers);
             }
-            SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails);
+            SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails, memory);
             return new Gateway(loop, "writer-1", TOKEN, cluster, cluster, search);
         });
         url = URI.create(

@@ -9,7 +9,6 @@ import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,24 +60,18 @@ final class Searches {
 
     private <T> CompletableFuture<T> run(
             IndexerMessages.Sizes sizes, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
-        SearchMemory.Reservation reserved = memory.reserve();
-        return Done.now()
-                .thenCompose(arrived -> {
+        return memory.during(reserved -> {
                     reserved.add(sizes.requestBytes());
-                    return replicas.get();
-                })
-                .thenCompose(ready -> {
-                    List<IndexStore> stores = ready.stream().map(Replica::store).toList();
                     Budget budget = new Budget(reserved, sizes.answerBytes());
-                    return FileGuard.run(
-                            lanes, ready.stream().map(Replica::guard).toList(), () -> runOn(stores, job, budget));
+                    return replicas.get().thenCompose(ready -> {
+                        List<IndexStore> stores =
+                                ready.stream().map(Replica::store).toList();
+                        return FileGuard.run(
+                                lanes, ready.stream().map(Replica::guard).toList(), () -> runOn(stores, job, budget));
+                    });
                 })
-                .handle((answer, error) -> {
-                    reserved.close();
-                    if (error != null) {
-                        throw Bugs.contain("a search", error);
-                    }
-                    return answer;
+                .exceptionally(error -> {
+                    throw Bugs.contain("a search", error);
                 });
     }
 

@@ -121,6 +121,17 @@ class SearchMemoryTest {
     }
 
     @Test
+    void theKeywordsThatASortCopiesAreCounted() {
+        start(PLENTY, SMALL, gateway.network());
+        IntStream.range(0, 100)
+                .forEach(n ->
+                        rig.append(Write.upsert("shop", "long" + n, "{\"k\":\"" + n + "k".repeat(30_000) + "\"}")));
+        rig.refresh("shop");
+        // The keys in the answer take 9 MB, which would fit alone.
+        assertFails("{'size':50,'_source':false,'sort':['k','k','k']}", Failure.Kind.TOO_LARGE, "bytes of memory");
+    }
+
+    @Test
     void largePagesThatArriveTogetherAreRefusedPastTheMemoryAndSmallOnesStillPass() {
         start(SMALL, PLENTY, gateway.network());
         Wires.Rule slow = rig.world

@@ -69,7 +69,11 @@ final class HitFinder {
         TopDocs top = searcher.search(
                 query,
                 Sorts.collector(
-                        scope.index(), search, scoresDiffer, TieComparator.level(ties, searcher.getLeafContexts())));
+                        scope.index(),
+                        search,
+                        scoresDiffer,
+                        TieComparator.level(ties, searcher.getLeafContexts()),
+                        budget));
         if (search.isBestFirst() && scoresDiffer) {
             for (ScoreDoc hit : top.scoreDocs) {
                 hit.score = (Float) ((FieldDoc) hit).fields[0];

@@ -21,8 +21,6 @@ import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.SortedNumericSortField;
-import org.apache.lucene.search.SortedSetSelector;
-import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -35,11 +33,12 @@ final class Sorts {
     private Sorts() {}
 
     /** @param ties the last level */
-    static TopFieldCollectorManager collector(String index, Search search, boolean scoresDiffer, SortField ties) {
+    static TopFieldCollectorManager collector(
+            String index, Search search, boolean scoresDiffer, SortField ties, Budget budget) {
         List<SortOrder> levels = search.sort();
         Stream<SortField> asked = levels.isEmpty() && scoresDiffer
                 ? Stream.of(SortField.FIELD_SCORE)
-                : levels.stream().map(level -> fieldOf(index, level));
+                : levels.stream().map(level -> fieldOf(index, level, budget));
         Sort sort = new Sort(Stream.concat(asked, Stream.of(ties)).toArray(SortField[]::new));
         Object[] values = new Object[sort.getSort().length];
         for (int level = 0; level < search.after().size(); level++) {
@@ -50,18 +49,14 @@ final class Sorts {
         return new TopFieldCollectorManager(sort, search.top(), after, search.countUpTo());
     }
 
-    private static SortField fieldOf(String index, SortOrder level) {
+    private static SortField fieldOf(String index, SortOrder level, Budget budget) {
         String field = Schema.scoped(index, level.column().path());
         return switch (level.by()) {
             case SCORE -> new SortField(null, SortField.Type.SCORE, !level.descending());
             case ID -> new SortField(Schema.KEY, new ById(), level.descending());
             case COLUMN ->
                 level.column().type() == FieldType.BOOLEAN || level.column().hasTerms()
-                        ? new SortedSetSortField(
-                                field,
-                                level.descending(),
-                                level.greatest() ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
-                                level.missing() > 0 ? SortField.STRING_LAST : SortField.STRING_FIRST)
+                        ? new SortField(field, new ByTerm(level, budget), level.descending())
                         : new SortedNumericSortField(
                                 field,
                                 SortField.Type.LONG,

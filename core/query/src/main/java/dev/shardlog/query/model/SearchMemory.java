@@ -1,7 +1,9 @@
 package dev.shardlog.query.model;
 
 import dev.shardlog.runtime.Failure;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * The heap that all the searches and gets of one gateway, or of one indexer, may fill together. Each counts what it builds
@@ -38,6 +40,14 @@ public final class SearchMemory {
 
     public Reservation reserve() {
         return new Reservation();
+    }
+
+    /** Runs a request with a reservation that ends when it does. */
+    public <T> CompletableFuture<T> during(Function<Reservation, CompletableFuture<T>> request) {
+        Reservation reserved = reserve();
+        return CompletableFuture.completedFuture(reserved)
+                .thenCompose(request)
+                .whenComplete((value, error) -> reserved.close());
     }
 
     public synchronized long grantedBytes() {

@@ -13,6 +13,7 @@ import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.query.DocumentClient;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -35,6 +37,9 @@ public final class GetEndpoints {
     private static final int IDS_PER_ROUND = 100;
 
     private static final int ANSWER_BYTES = 200;
+
+    /** A document is held as it arrived, as it is written, and in the reply. */
+    private static final long COPIES = 3;
 
     private record Wanted(String name, String id, @Nullable SourceFilter source) {}
 
@@ -63,7 +68,7 @@ public final class GetEndpoints {
         Wanted wanted = new Wanted(call.index(), call.variable("id"), SourceOptions.of(call.query(), SourceFilter.ALL));
         return documents.get(wanted.name(), wanted.id()).thenCompose(got -> {
             Answer answer = answer(wanted, got);
-            return offload.run(
+            return write(
                     answer.bytes(),
                     () -> DocumentJson.reply(got.document() == null ? 404 : 200, answer.bytes(), answer.members()));
         });
@@ -80,7 +85,14 @@ public final class GetEndpoints {
             if (document == null) {
                 throw new Failure(Failure.Kind.NOT_FOUND, "Document not found [" + got.index() + "]/[" + id + "]");
             }
-            return offload.run(document.source().length, () -> Replies.json(200, filter.apply(document.source())));
+            return write(document.source().length, () -> Replies.json(200, filter.apply(document.source())));
+        });
+    }
+
+    private CompletableFuture<Reply> write(int bytes, Supplier<Reply> reply) {
+        return documents.memory().during(memory -> {
+            memory.add(COPIES * bytes);
+            return offload.run(bytes, reply);
         });
     }
 
@@ -90,28 +102,53 @@ public final class GetEndpoints {
     }
 
     private CompletableFuture<Reply> getMany(ApiCall call) {
-        return offload.run(call.body().length, () -> parse(call))
-                .thenCompose(wanted -> documents.read(
-                        wanted.stream().map(Wanted::name).collect(toSet()),
-                        reader -> gather(reader, wanted, new ArrayList<>(), 0)))
-                .thenCompose(answers -> {
-                    int bytes = answers.stream().mapToInt(Answer::bytes).sum();
-                    return offload.run(
-                            bytes,
-                            () -> DocumentJson.reply(200, bytes, out -> {
-                                out.writeArrayPropertyStart("docs");
-                                answers.forEach(answer -> {
-                                    answer.members().accept(out.writeStartObject());
-                                    out.writeEndObject();
-                                });
-                                out.writeEndArray();
-                            }));
+        return documents
+                .memory()
+                .during(memory -> offload.run(call.body().length, () -> {
+                            memory.add(SearchMemory.parsedBytes(call.body()));
+                            return parse(call);
+                        })
+                        .thenCompose(wanted -> documents.read(
+                                wanted.stream().map(Wanted::name).collect(toSet()),
+                                reader -> getMany(reader, wanted))));
+    }
+
+    /** One attempt. A node that has no room says so, rather than fetch the documents again. */
+    private CompletableFuture<Reply> getMany(DocumentClient.Reader reader, List<Wanted> wanted) {
+        return documents
+                .memory()
+                .during(memory ->
+                        gather(reader, memory, wanted, new ArrayList<>(), 0).thenCompose(this::writeAll))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    if (failure.kind() != Failure.Kind.OVERLOADED) {
+                        throw failure;
+                    }
+                    return Replies.error(failure);
                 });
+    }
+
+    private CompletableFuture<Reply> writeAll(List<Answer> answers) {
+        int bytes = answers.stream().mapToInt(Answer::bytes).sum();
+        return offload.run(
+                bytes,
+                () -> DocumentJson.reply(200, bytes, out -> {
+                    out.writeArrayPropertyStart("docs");
+                    answers.forEach(answer -> {
+                        answer.members().accept(out.writeStartObject());
+                        out.writeEndObject();
+                    });
+                    out.writeEndArray();
+                }));
     }
 
     /** A missing index is one document's error. A shard that cannot be read fails the whole request. */
     private CompletableFuture<List<Answer>> gather(
-            DocumentClient.Reader reader, List<Wanted> all, List<Answer> answers, long bytes) {
+            DocumentClient.Reader reader,
+            SearchMemory.Reservation memory,
+            List<Wanted> all,
+            List<Answer> answers,
+            long bytes) {
         if (bytes > MAX_SOURCE_BYTES) {
             throw new Failure(
                     Failure.Kind.TOO_LARGE, "the documents have over " + MAX_SOURCE_BYTES + " bytes, the limit");
@@ -123,12 +160,17 @@ public final class GetEndpoints {
         return Futures.all(round.stream()
                         .map(wanted -> reader.get(wanted.name(), wanted.id())
                                 .handle((got, error) ->
-                                        error == null ? answer(wanted, got) : refusal(wanted, Failure.of(error))))
+                                        error == null ? answer(wanted, got) : refusal(wanted, Failure.of(error)))
+                                .thenApply(answer -> {
+                                    memory.add(COPIES * answer.bytes());
+                                    return answer;
+                                }))
                         .toList())
                 .thenCompose(more -> {
                     answers.addAll(more);
                     return gather(
                             reader,
+                            memory,
                             all,
                             answers,
                             bytes + more.stream().mapToLong(Answer::bytes).sum());

@@ -70,19 +70,19 @@ public final class SearchEndpoints {
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
         long startNs = loop.nowNs();
-        SearchMemory.Reservation memory = searching.memory().reserve();
-        return offload.run(call.body().length, () -> itemsOf(call, memory))
-                .thenCompose(items -> {
-                    Batch batch = new Batch(items, memory);
-                    return Futures.all(Stream.generate(batch::runRest)
-                                    .limit(SEARCHES_AT_ONCE)
-                                    .toList())
-                            .thenCompose(done -> {
-                                long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
-                                return offload.run(batch.bytes, () -> batch.reply(took));
-                            });
-                })
-                .whenComplete((reply, error) -> memory.close());
+        return searching
+                .memory()
+                .during(memory -> offload.run(call.body().length, () -> itemsOf(call, memory))
+                        .thenCompose(items -> {
+                            Batch batch = new Batch(items, memory);
+                            return Futures.all(Stream.generate(batch::runRest)
+                                            .limit(SEARCHES_AT_ONCE)
+                                            .toList())
+                                    .thenCompose(done -> {
+                                        long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
+                                        return offload.run(batch.bytes, () -> batch.reply(took));
+                                    });
+                        }));
     }
 
     /** The body has two lines for each search: a header, which may be blank, and the search. */
