@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingEntry {
     private static final int JOINED_BYTES = 32 << 10;
 
-    final long sequence;
+    /** It changes only when a shard that has forgotten the producer cannot take this one. */
+    long sequence;
+
     final long queuedNs;
     /** Whether it needs no more sending. An audit keeps it unsettled after its first answer. */
     boolean settled;

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -175,12 +176,29 @@ public final class Router {
     private @Nullable Offload offload;
     private long lastPauseNs;
 
+    /** The cluster's time less the monotonic clock's. */
+    private OptionalLong timeOffsetMicros = OptionalLong.empty();
+
     public Router(Loop loop, Network network, Routes routes) {
         this.loop = loop;
         this.network = network;
         this.routes = routes;
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - SLOW_ANSWER.toNanos();
+        noteTime(routes);
+    }
+
+    private void noteTime(Routes told) {
+        if (told.nowMicros() != 0) {
+            timeOffsetMicros = OptionalLong.of(told.nowMicros() - loop.nowNs() / 1000);
+        }
+    }
+
+    /** A new id, dated by the cluster's time if that is known, so that this machine's clock need not be right. */
+    ProducerId issueProducer() {
+        return timeOffsetMicros.isPresent()
+                ? ProducerId.issue(loop, timeOffsetMicros.getAsLong() + loop.nowNs() / 1000)
+                : ProducerId.issue(loop);
     }
 
     /** Any thread may call. */
@@ -190,6 +208,7 @@ public final class Router {
 
     /** Takes newer routes, and at once resends what is waiting on shards that have been taken over. */
     public void update(Routes latest) {
+        noteTime(latest);
         Routes before = routes;
         if (latest.version() <= before.version()) {
             return;

@@ -29,7 +29,7 @@ final class ShardQueue {
      * @param round how often the lane had gone back by then; refusals from earlier rounds are old news
      * @param aliases the version that it is sent with
      */
-    record Attempt(ShardQueue lane, PendingEntry shipment, int round, long aliases) {}
+    record Attempt(ShardQueue lane, PendingEntry shipment, long sequence, int round, long aliases) {}
 
     final int shard;
     final Flow flow;
@@ -55,12 +55,12 @@ final class ShardQueue {
         this.router = router;
         this.flow = flow;
         this.shard = shard;
-        this.producer = ProducerId.issue(loop);
+        this.producer = router.issueProducer();
     }
 
     void add(Part part, long nowNs) {
         if (lastSequence > 0 && sent.isEmpty() && unsent.isEmpty() && nowNs - lastUsedNs > RENEW_AFTER.toNanos()) {
-            producer = ProducerId.issue(loop);
+            producer = router.issueProducer();
             lastSequence = 0;
         }
         lastUsedNs = nowNs;
@@ -94,7 +94,7 @@ final class ShardQueue {
         if (!next.isAcknowledged()) {
             flow.countAttempts(next.entry().count());
         }
-        return new Attempt(this, next, round, flow.aliases.version());
+        return new Attempt(this, next, next.sequence, round, flow.aliases.version());
     }
 
     /** Whether it holds anything that is not under way. */
@@ -126,12 +126,15 @@ final class ShardQueue {
         if (verdict != Verdict.LOGGED && verdict != Verdict.MOVED && verdict != Verdict.DELAYED) {
             attempt.shipment().turnedAway();
         }
+        if (attempt.sequence() != attempt.shipment().sequence) {
+            return;
+        }
         switch (verdict) {
             case LOGGED -> logged(attempt.shipment(), position, timestamp);
             case CONFLICT ->
                 flow.fail(Failure.conflict("shard " + shard + " has a later sequence than "
                         + attempt.shipment().sequence + " from this producer, or the same one with other content"));
-            case EXPIRED -> flow.fail(expired(shard));
+            case EXPIRED -> forgotten(attempt, position);
             case STALE -> {
                 attempt.shipment().staleAt = Math.max(attempt.shipment().staleAt, attempt.aliases());
                 failed(attempt, Failure.retryable("shard " + shard + " has later aliases"));
@@ -150,6 +153,25 @@ final class ShardQueue {
                 failed(attempt, new Failure(Failure.Kind.OVERLOADED, "shard " + shard + " is overloaded"));
             case MOVED -> failed(attempt, Failure.retryable("shard " + shard + " is changing writer"));
             case DELAYED, OUT_OF_ORDER -> failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
+        }
+    }
+
+    /**
+     * The shard has forgotten producers like this one, which may have logged sequences up to {@code lastDoubtful}. If this
+     * lane knows that none of its waiting entries is among those, it numbers them past that. It keeps its id, so the shard
+     * takes no late copy with an old number as well.
+     */
+    private void forgotten(Attempt attempt, long lastDoubtful) {
+        PendingEntry oldest = attempt.shipment();
+        if (pipelined && !oldest.equals(oldestUnsettled())) {
+            failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
+        } else if (!pipelined || oldest.mayLand() || oldest.isAcknowledged() || lastDoubtful > Long.MAX_VALUE / 2) {
+            flow.fail(expired(shard));
+        } else {
+            long shift = Math.max(lastDoubtful, lastSequence) + 1 - oldest.sequence;
+            startOver();
+            unsent.forEach(entry -> entry.sequence += shift);
+            lastSequence += shift;
         }
     }
 

@@ -38,7 +38,12 @@ final class ProducerTable {
 
     record Resend(Receipt original) implements Match {}
 
-    record Refused(Verdict verdict) implements Match {}
+    /** @param forgottenSequence for an expired entry, the highest of its producer that may have been forgotten */
+    record Refused(Verdict verdict, long forgottenSequence) implements Match {
+        Refused(Verdict verdict) {
+            this(verdict, 0);
+        }
+    }
 
     private static final Match FRESH = new Fresh();
     private static final long LAYOUT = -2;
@@ -145,7 +150,7 @@ final class ProducerTable {
         long issuedMicros = entry.producer().issuedMicros();
         long forgottenSequence = forgotten.lastSequence(issuedMicros);
         if (entry.sequence() <= forgottenSequence) {
-            return new Refused(Verdict.EXPIRED);
+            return new Refused(Verdict.EXPIRED, forgottenSequence);
         }
         boolean isAhead = issuedMicros > nowMicros + AHEAD_MICROS;
         if (isAhead && (issuedMicros > nowMicros + FAR_AHEAD_MICROS || datedAhead >= tuning.producers() / 8)) {

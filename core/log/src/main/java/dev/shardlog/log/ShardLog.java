@@ -126,12 +126,14 @@ public final class ShardLog {
         require(isWritable(), "entries wait for the first link");
         switch (producers.match(entry, now)) {
             // By later aliases, the same request may have brought other content under this sequence.
-            case ProducerTable.Refused(Verdict verdict) ->
-                waiter.refuse(
+            case ProducerTable.Refused(Verdict verdict, long forgottenSequence) ->
+                waiter.answer(
                         place,
                         verdict == Verdict.CONFLICT && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)
                                 ? refusal
-                                : verdict);
+                                : verdict,
+                        forgottenSequence,
+                        0);
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
                 if (original.position < released) {

@@ -46,7 +46,8 @@ class ProducerTableTest {
     }
 
     private ProducerTable.Match match(ProducerTable in, Entry entry) {
-        return in.match(entry, () -> new Now(nowMicros, nowMicros));
+        ProducerTable.Match match = in.match(entry, () -> new Now(nowMicros, nowMicros));
+        return match instanceof ProducerTable.Refused refused ? new ProducerTable.Refused(refused.verdict()) : match;
     }
 
     private void sweep(long released, long atMicros) {

@@ -44,7 +44,8 @@ public record Append(byte[] entries, long aliases) implements Request<Append.Ans
      * Answers to some of the entries.
      *
      * @param fields {@link #FIELDS} numbers for each: its place in the request, its verdict, and, if it is logged, its
-     *     first position and its timestamp
+     *     first position and its timestamp. If it has expired, the position is the highest sequence that the shard may
+     *     have forgotten
      */
     public record Answers(long[] fields) {
         public static final int FIELDS = 4;

@@ -12,8 +12,13 @@ import java.util.List;
  * @param writers every writer; any of them answers a {@link Lookup}
  * @param owners for each shard, its place in {@code writers}, or -1
  * @param epochs for each shard, a number that rises whenever it is taken over
+ * @param nowMicros the cluster's time when it was sent, by which a client dates its producers; 0 if it is not known
  */
-public record Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
+public record Routes(long version, List<Address> writers, int[] owners, int[] epochs, long nowMicros) {
+    public Routes(long version, List<Address> writers, int[] owners, int[] epochs) {
+        this(version, writers, owners, epochs, 0);
+    }
+
     /** Asks a writer for its routes. */
     @WireName("writer.routes")
     public record Lookup() implements Request<Routes>, Request.FromClient {
@@ -21,6 +26,10 @@ public record Routes(long version, List<Address> writers, int[] owners, int[] ep
         public boolean writes() {
             return false;
         }
+    }
+
+    public Routes at(long micros) {
+        return new Routes(version, writers, owners, epochs, micros);
     }
 
     public int shards() {

@@ -63,7 +63,10 @@ class ActionsTest {
         assertThat(statusesOfBulk()).containsExactly("500", "400");
         served.send("PUT", "/things/_doc/a?timeout=1ms", "{}").isRefusal(500, "the outcome is unknown");
         List<String> numbers = served.look(cluster -> List.copyOf(cluster.numbersSent));
-        assertThat(numbers.getLast()).isEqualTo(numbers.getFirst().replace("/1", "/2"));
+        String[] first = numbers.getFirst().split("/", -1);
+        String[] last = numbers.getLast().split("/", -1);
+        assertThat(last[0]).isEqualTo(first[0]);
+        assertThat(Long.parseLong(last[1])).isGreaterThan(Long.parseLong(first[1]));
     }
 
     @Test
@@ -132,8 +135,8 @@ class ActionsTest {
 
         assertThat(served.<List<String>>look(cluster -> cluster.numbersSent))
                 .hasSize(2)
-                .doesNotHaveDuplicates()
-                .allMatch(number -> number.endsWith("/1"));
+                .extracting(number -> number.split("/", -1)[0])
+                .doesNotHaveDuplicates();
     }
 
     @Test

@@ -114,7 +114,9 @@ public final class Writer {
         network.serve(ConfirmTails.class, tails::confirm);
         network.serve(ClaimTails.class, asked -> completedFuture(tails.claim(asked.shards())));
         network.serve(
-                Routes.Lookup.class, lookup -> completedFuture(metadata.state().routes()));
+                Routes.Lookup.class,
+                lookup ->
+                        completedFuture(metadata.state().routes().at(metadata.knowsTime() ? metadata.nowMicros() : 0)));
         network.serve(
                 Preflight.class,
                 asked -> probe(asked.backend(), Duration.ofMillis(asked.limitMillis()))

@@ -7,6 +7,9 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import dev.shardlog.cluster.ClusterClock;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.runtime.Loop;
 import java.io.File;
 import java.security.SecureRandom;
 import java.time.Clock;
@@ -92,6 +95,21 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.lucene..")
+                .check(CLASSES);
+    }
+
+    /** The object store only labels objects with it, and a client may not know the cluster's time. */
+    @Test
+    void nodesGoByTheClustersTime() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(packages("objectstore simulator testkit"))
+                .and()
+                .areNotAssignableTo(Loop.class)
+                .and()
+                .doNotBelongToAnyOf(ClusterClock.class, ProducerId.class)
+                .should()
+                .callMethod(Loop.class, "wallMicros")
                 .check(CLASSES);
     }
 

@@ -52,7 +52,7 @@ public final class ActionEndpoints {
         this.loop = loop;
         this.metadata = metadata;
         this.documents = documents;
-        this.writer = new ActionWriter(loop, cluster, documents, offload);
+        this.writer = new ActionWriter(loop, metadata::nowMicros, cluster, documents, offload);
         this.offload = offload;
     }
 

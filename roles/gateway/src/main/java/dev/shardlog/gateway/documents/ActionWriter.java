@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +56,12 @@ final class ActionWriter {
     private final Offload offload;
     private final ProducerPool producers;
 
-    ActionWriter(Loop loop, ClusterCalls cluster, DocumentClient documents, Offload offload) {
+    ActionWriter(Loop loop, LongSupplier clock, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
         this.cluster = cluster;
         this.documents = documents;
         this.offload = offload;
-        this.producers = new ProducerPool(loop);
+        this.producers = new ProducerPool(loop, clock);
     }
 
     /** Settles every item, and returns the acks there are. It fails only if no item can have been logged by this call. */
@@ -130,7 +131,7 @@ final class ActionWriter {
 
     private CompletableFuture<Boolean> logOwn(Request request) {
         ProducerPool.Turn turn = producers.borrow();
-        ProducerId seed = ProducerId.issue(loop);
+        ProducerId seed = ProducerId.issue(loop, turn.sequence());
         return log(request, turn.producer(), turn.sequence(), seed)
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }

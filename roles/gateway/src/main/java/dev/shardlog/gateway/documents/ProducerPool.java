@@ -5,10 +5,14 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * Numbers the requests of clients that do not number their own. Each request in flight borrows a producer, so a shard
  * remembers no more producers than if every client had its own.
+ *
+ * <p>A sequence is the time of its request. It therefore lies above that of every producer that a shard has forgotten,
+ * however many come and go, and no shard takes a pooled producer for expired.
  */
 final class ProducerPool {
     static final int MAX_BORROWED = 2048;
@@ -19,10 +23,12 @@ final class ProducerPool {
     record Turn(ProducerId producer, long sequence, long issuedNs) {}
 
     private final Loop loop;
+    private final LongSupplier clock;
     private final ArrayDeque<Turn> idle = new ArrayDeque<>();
     private int borrowed;
 
-    ProducerPool(Loop loop) {
+    ProducerPool(Loop loop, LongSupplier clock) {
+        this.clock = clock;
         this.loop = loop;
     }
 
@@ -31,10 +37,11 @@ final class ProducerPool {
             throw new Failure(Failure.Kind.OVERLOADED, "the node is logging " + MAX_BORROWED + " requests");
         }
         borrowed++;
+        long nowMicros = clock.getAsLong();
         Turn last = idle.pollLast();
         return last == null || loop.hasElapsed(last.issuedNs(), RETIRE_AFTER)
-                ? new Turn(ProducerId.issue(loop), 1, loop.nowNs())
-                : new Turn(last.producer(), last.sequence() + 1, last.issuedNs());
+                ? new Turn(ProducerId.issue(loop, nowMicros), nowMicros, loop.nowNs())
+                : new Turn(last.producer(), Math.max(last.sequence() + 1, nowMicros), last.issuedNs());
     }
 
     /** @param expired whether some shard had forgotten the producer, as it then has others of its age */

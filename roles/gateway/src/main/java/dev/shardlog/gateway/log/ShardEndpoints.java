@@ -34,7 +34,8 @@ public final class ShardEndpoints {
 
     /** It asks nobody, so that new clients can start while the metadata store is down. */
     public CompletableFuture<Reply> routes(ApiCall call) {
-        return completedFuture(Replies.ok(Surveyor.known(metadata).routes()));
+        return completedFuture(
+                Replies.ok(Surveyor.known(metadata).routes().at(metadata.knowsTime() ? metadata.nowMicros() : 0)));
     }
 
     public CompletableFuture<Reply> list(ApiCall call) {

@@ -1,0 +1,98 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.client.Router;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.ProducerId;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Healthy producers among many more short-lived ones than a shard remembers. */
+class ChurnTest {
+    private final Scene scene = new Scene(1, BROKERS);
+
+    /** Each has counted to 7, so a producer among them that has not looks like one of them. */
+    private void churn(int producers) {
+        for (int made = 0; made < producers; made++) {
+            scene.new Call(ProducerId.issue(scene.app), 7, 0).await();
+        }
+    }
+
+    private CompletableFuture<List<Ack>> append(Producer producer) {
+        List<Write> writes = List.of(scene.history.newWrite(0, scene.clients.idIn(0), 0));
+        return producer.append(writes).thenApply(acks -> scene.clients.record(writes, acks));
+    }
+
+    private long issueAndWrite(Producer producer) {
+        List<Long> issued = new ArrayList<>();
+        Wires.Rule watch = scene.world.wires().drop(message -> {
+            if (message.request() instanceof Append append) {
+                issued.add(Entry.split(append.entries(), 0, append.entries().length)
+                        .getFirst()
+                        .producer()
+                        .issuedMicros());
+            }
+            return false;
+        });
+        scene.world.await(append(producer));
+        watch.lift();
+        return issued.getFirst();
+    }
+
+    @Test
+    void aForgottenPipelineGoesOnInOrder() {
+        Producer producer = new Producer(scene.app, scene.router, ProducerOptions.DEFAULT);
+        long issued = issueAndWrite(producer);
+        scene.new Call(new ProducerId(issued, 1), 7, 0).await();
+        churn(100);
+        List<CompletableFuture<List<Ack>>> appends = new ArrayList<>();
+        for (int sent = 0; sent < 20; sent++) {
+            appends.add(append(producer));
+            scene.world.runFor(Duration.ofNanos(100_000));
+        }
+        assertThat(appends.stream()
+                        .map(acks -> scene.world.await(acks).getFirst().position()))
+                .isSorted();
+        assertThat(scene.verify()).isEqualTo(122);
+    }
+
+    @Test
+    void aForgottenEntryWhoseAnswerWasLostIsNotSentUnderAnotherNumber() {
+        SimNode node = scene.world.start("cut-off");
+        Producer producer = new Producer(node, scene.clients.router(node), ProducerOptions.DEFAULT);
+        Wires.Rule answers = scene.world
+                .wires()
+                .drop(message -> message.answer() && message.to().equals(node.name()));
+        CompletableFuture<List<Ack>> unanswered = append(producer);
+        scene.runMillis(50);
+        churn(100);
+        answers.lift();
+        assertThatThrownBy(() -> scene.world.await(unanswered))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.GONE));
+    }
+
+    @Test
+    void aClientWhoseClockIsWrongDatesItsProducersByTheCluster() {
+        SimNode node = scene.world.start("wrong");
+        node.skewClock(Duration.ofDays(5000));
+        Router router = scene.clients.router(node);
+        scene.runMillis(100);
+        assertThat(issueAndWrite(new Producer(node, router, ProducerOptions.DEFAULT)))
+                .isBetween(scene.app.wallMicros() - 1_000_000, scene.app.wallMicros());
+    }
+}
