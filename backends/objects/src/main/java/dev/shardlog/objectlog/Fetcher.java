@@ -102,6 +102,7 @@ final class Fetcher {
                         range.map(bytes -> soundBlocks(segment, offset, bytes)).orElse(List.of()));
     }
 
+    /** It steps over a damaged block, and never searches inside one, where a document could pose as a block. */
     private static List<Block> soundBlocks(SegmentId segment, long offset, byte[] run) {
         List<Block> blocks = new ArrayList<>();
         long wanted = offset;
@@ -115,7 +116,8 @@ final class Fetcher {
                 blocks.add(block);
                 wanted = block.nextOffset();
             }
-            at += block == null ? 1 : block.size();
+            int size = Block.claimedSize(run, at, run.length - at);
+            at = size == 0 ? run.length : at + size;
         }
         return blocks;
     }
