@@ -25,6 +25,9 @@ With damage added, 2 of the first 200 seeds of `RandomRunTest` never finished cl
 to rebuild its table from. In the other, an object with a sound table was left over; the likely cause is a damaged copy that outlived the sound one from which the pack was made.
 Empty tables are now repaired, and compaction looks for a damaged run in the packs.
 
+Of 3,000 seeds, 1060 and 1104 then left an object whose table could not be rebuilt. The repair ended a run where either its size or its end offset said so, and a flipped bit
+can move one of them onto an earlier block's edge. It now tries each by itself.
+
 ## The checks can fail
 
 | Removed | Caught by, in `DamageTest` |

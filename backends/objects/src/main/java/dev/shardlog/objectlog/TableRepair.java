@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * must fill the object exactly, so a repaired table never leaves a block out.
  */
 final class TableRepair {
+    /** An entry says in two ways where its run ends, and the damage may have hit either. */
+    private enum Ending {
+        BY_BYTES,
+        BY_OFFSET
+    }
+
     private TableRepair() {}
 
     static Optional<Table> of(long sequence, byte[] object) {
@@ -28,17 +34,19 @@ final class TableRepair {
         }
         for (int count = 1; Table.bytesFor(count) < object.length; count++) {
             if (Block.parse(object, Table.bytesFor(count), object.length) != null) {
-                return withRuns(count, sequence, object);
+                int runs = count;
+                return withRuns(runs, sequence, object, Ending.BY_BYTES)
+                        .or(() -> withRuns(runs, sequence, object, Ending.BY_OFFSET));
             }
         }
         return Optional.empty();
     }
 
-    private static Optional<Table> withRuns(int count, long sequence, byte[] object) {
+    private static Optional<Table> withRuns(int count, long sequence, byte[] object, Ending ending) {
         List<Table.Run> runs = new ArrayList<>();
         int at = Table.bytesFor(count);
         for (Table.Run claimed : Table.uncheckedRuns(object, 0, count)) {
-            Table.Run run = runAt(object, at, claimed);
+            Table.Run run = runAt(object, at, claimed, ending);
             if (run == null) {
                 return Optional.empty();
             }
@@ -48,14 +56,14 @@ final class TableRepair {
         return at == object.length ? Optional.of(new Table(sequence, runs)) : Optional.empty();
     }
 
-    private static Table.@Nullable Run runAt(byte[] object, int at, Table.Run claimed) {
+    private static Table.@Nullable Run runAt(byte[] object, int at, Table.Run claimed, Ending ending) {
         Block first = Block.parse(object, at, object.length);
         if (first == null) {
             return null;
         }
         long next = first.nextOffset();
         int bytes = first.size();
-        while (next != claimed.next() && bytes != claimed.bytes()) {
+        while (ending == Ending.BY_BYTES ? bytes != claimed.bytes() : next != claimed.next()) {
             Block block = Block.parse(object, at + bytes, object.length);
             if (block == null || block.offset() != next || !block.segment().equals(first.segment())) {
                 return null;

@@ -51,13 +51,14 @@ class DamageTest {
     }
 
     @Test
-    void anyFlippedByteOfATableIsRepairedFromItsBlocks() {
+    void anyFlippedBitOfATableIsRepairedFromItsBlocks() {
+        appender.appendBlocks(3);
         scene.write(1, appender, neighbour);
         for (String key : scene.shared()) {
             Table table = Table.parse(bytesOf(key), 0);
-            for (int at = 0; at < table.bytes(); at++) {
+            for (int at = 0; at < table.bytes() * Byte.SIZE; at++) {
                 byte[] damaged = bytesOf(key).clone();
-                damaged[at] ^= 0x11;
+                damaged[at / Byte.SIZE] ^= (byte) (1 << (at % Byte.SIZE));
                 assertThat(TableRepair.of(table.sequence(), damaged).orElseThrow())
                         .usingRecursiveComparison()
                         .ignoringFields("runs.firstSend")
