@@ -167,8 +167,8 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Declares that a node which is down, and its disk, will never answer again. */
-    public CompletableFuture<Done> declareLost(String node) {
-        return done("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null);
+    public CompletableFuture<DeclaredLost> declareLost(String node) {
+        return json("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null, DeclaredLost.class);
     }
 
     public CompletableFuture<SettingList> settings() {

@@ -115,6 +115,22 @@ class HealthTest {
     }
 
     @Test
+    void declaringBrokersLostNamesWhatWasOnlyOnThem() {
+        served.change(cluster -> {
+            cluster.fill(0, 7);
+            cluster.cut(0, "brokers");
+            cluster.down("broker-1", "broker-2", "broker-3");
+        });
+        assertThat(served.api.declareLost("broker-1").join().gone()).isEmpty();
+        assertThat(served.api.declareLost("broker-2").join().gone())
+                .contains("any write of shard 0 from position 7 on that had reached only broker-1, broker-2 is gone");
+        assertThat(served.api.declareLost("broker-3").join().gone())
+                .contains(
+                        "positions 0-6 of shard 0 are gone: they were only on broker-1, broker-2, broker-3",
+                        "every write of shard 0 from position 7 on is gone: it was only on broker-1, broker-2, broker-3");
+    }
+
+    @Test
     void metricsShowTheClusterAndThisNodesRequests() {
         served.change(cluster -> {
             cluster.fill(0, 7);

@@ -2,6 +2,8 @@ package dev.shardlog.gateway.operate;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.client.api.DeclaredLost;
+import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
@@ -85,12 +87,12 @@ public final class ClusterEndpoints {
                 if (told.isEmpty()) {
                     throw Failure.conflict("no metadata member is waiting for " + name);
                 }
-                return Replies.acknowledged();
+                return declared(List.of());
             });
         }
         return metadata.locate(name)
                 .thenCompose(member -> member.map(cluster::stopWaitingFor).orElseGet(() -> completedFuture(List.of())))
-                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : completedFuture(Replies.acknowledged()));
+                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : completedFuture(declared(List.of())));
     }
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
@@ -110,8 +112,12 @@ public final class ClusterEndpoints {
                         if (now != null && now.liveness() != Liveness.LOST) {
                             throw Failure.conflict(name + " has started again meanwhile");
                         }
-                        return Replies.acknowledged();
+                        return declared(Losses.of(judged));
                     });
         });
+    }
+
+    private static Reply declared(List<String> gone) {
+        return Replies.ok(new DeclaredLost(true, gone));
     }
 }

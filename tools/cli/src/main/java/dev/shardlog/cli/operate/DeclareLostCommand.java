@@ -4,6 +4,7 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Parameters;
         name = "declare-lost",
         description = {
             "Declare that a node which is down, and its disk, will never answer again.",
-            "Recovery stops waiting for it. Writes that only it still holds are lost."
+            "Recovery stops waiting for it. Writes that only it still holds are lost, and are named."
         })
 public final class DeclareLostCommand extends CliCommand {
     @Mixin
@@ -23,7 +24,11 @@ public final class DeclareLostCommand extends CliCommand {
 
     @Override
     protected void run(PrintWriter out) throws IOException {
-        cluster.ask(api -> api.declareLost(node));
+        List<String> gone = cluster.ask(api -> api.declareLost(node)).gone();
         out.println(node + " is declared lost.");
+        if (!gone.isEmpty()) {
+            out.println("Unless a lost broker is started again with its disk:");
+            gone.forEach(loss -> out.println("  " + loss));
+        }
     }
 }

@@ -30,7 +30,7 @@ public final class RemoveCommand extends CliCommand {
             Watch.follow(out, api::status, this::remaining);
         }
         if (cluster.isRemote()) {
-            out.println(node + " has left. Turn it off once the cluster is green.");
+            out.println(node + " has left, and can be turned off.");
         } else {
             LocalCluster.open(cluster.dir, LocalCluster.Lifetime.UNTIL_DOWN).forget(node);
             out.println(node + " has left, and is stopped.");
