@@ -52,7 +52,7 @@ class DamageTest {
 
     @Test
     void anyFlippedBitOfATableIsRepairedFromItsBlocks() {
-        appender.appendBlocks(3);
+        appender.appendBlocks(2); // So that one bit moves the end of its run, 3, onto the edge of a block.
         scene.write(1, appender, neighbour);
         for (String key : scene.shared()) {
             Table table = Table.parse(bytesOf(key), 0);
