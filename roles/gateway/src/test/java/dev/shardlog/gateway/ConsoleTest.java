@@ -7,11 +7,14 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,11 +22,13 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -151,6 +156,91 @@ class ConsoleTest {
             assertThat(served.api.shards().join().shards())
                     .allMatch(shard -> shard.desired().equals("brokers"));
             assertNothingWentWrong();
+        }
+
+        private void checkAnOrder() {
+            find("#to option[value=objects]").click();
+            find("#canary").sendKeys("1");
+            find("#check").click();
+            find("#start:enabled");
+        }
+
+        @Test
+        void aDoubleClickOnPausePausesAndKeepsTheFocus() {
+            signIn();
+            checkAnOrder();
+            find("#start").click();
+            WebElement pause = find("[data-action=pause]");
+            new Actions(browser).click(pause).perform();
+            awaitText("plans", "paused");
+            new Actions(browser).click().perform();
+            served.change(cluster -> cluster.apply(new ConsumerCommand.Subscribe("later")));
+            awaitText("consumers", "later");
+            assertThat(served.api.history().join().history().getLast().what()).isEqualTo("paused");
+            assertThat(browser.switchTo().activeElement()).isEqualTo(pause);
+            assertNothingWentWrong();
+        }
+
+        @Test
+        void aFrozenNodeIsShownWhateverIsClickedAndAnOrdersOutcomeIsUnknown() {
+            signIn();
+            checkAnOrder();
+            CompletableFuture<Done> thaw = served.freeze();
+            try {
+                find("#start").click();
+                for (int click = 0; !find("#health").getText().equalsIgnoreCase("no answer"); click++) {
+                    assertThat(click).isLessThan(200);
+                    find("#grid button[value='" + click % 4 + "']").click();
+                    new Actions(browser).pause(Duration.ofMillis(50)).perform();
+                }
+                awaitText("outcome", "may still take effect");
+            } finally {
+                thaw.complete(Done.DONE);
+            }
+        }
+
+        @Test
+        void whatWasNotMeasuredIsNotDrawn() {
+            served.change(cluster -> cluster.conditions.replaceAll(
+                    (name, ready) -> new Condition("", Map.of(Condition.CPU_MICROS, 1L))));
+            signIn();
+            awaitText("rate-now", "0");
+            served.change(cluster -> cluster.metadataDown = true);
+            awaitText("rate-now", "unknown");
+            awaitText("chain-facts", "unknown");
+            served.change(cluster -> cluster.metadataDown = false);
+            awaitText("rate-now", "0");
+            assertThat(browser.findElements(By.cssSelector("#rate .area.tint-0")))
+                    .hasSizeGreaterThan(1);
+        }
+
+        @Test
+        void aLongChainOpensAndFitsANarrowWindow() {
+            served.change(cluster -> IntStream.range(0, 9).forEach(cut -> {
+                cluster.fill(0, 5);
+                cluster.cut(0, "brokers");
+            }));
+            browser.manage().window().setSize(new Dimension(500, 900));
+            signIn();
+            find("#earlier:not([hidden])").click();
+            find("#chain li:nth-child(10)");
+            assertThat(
+                            browser.executeScript(
+                                    "return [...document.querySelectorAll('#chain, #chain li')].some(each => each.scrollWidth > each.clientWidth)"))
+                    .isEqualTo(false);
+        }
+
+        @Test
+        void aMangledTokenIsNamedAndNothingIsLeftForTheNextUser() {
+            find("#token").sendKeys("\u201c" + Served.TOKEN, Keys.ENTER);
+            awaitText("sign-in-error", "curly quote");
+            signIn();
+            checkAnOrder();
+            find("#sign-out").click();
+            find("#sign-in:not([hidden])");
+            signIn();
+            assertThat(find("#start").isEnabled()).isFalse();
+            assertThat(find("#outcome").getText()).isEmpty();
         }
 
         @Test

@@ -77,6 +77,13 @@ final class Served implements AutoCloseable {
         });
     }
 
+    /** Stops the node's loop until the result is completed. */
+    CompletableFuture<Done> freeze() {
+        CompletableFuture<Done> thaw = new CompletableFuture<>();
+        loop.execute(thaw::join);
+        return thaw;
+    }
+
     <T> T look(Function<FakeCluster, T> question) {
         return loop.call(() -> question.apply(cluster));
     }

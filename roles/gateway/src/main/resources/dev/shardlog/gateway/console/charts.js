@@ -6,6 +6,8 @@ const SHORTEST_SPAN_MS = 60_000;
 const LONGEST_SPAN_MS = 600_000;
 const MARGIN = { left: 44, top: 18, bottom: 20 };
 const LABEL_WIDTH = 130;
+/** Samples that are further apart are not joined, since nothing is known of the time between them. */
+const LONGEST_GAP_MS = 3000;
 const short = new Intl.NumberFormat("en-US", { notation: "compact" });
 let samples = [];
 
@@ -46,23 +48,46 @@ function plot(chart, highest, history, series) {
   chart.replaceChildren(...axes, ...times, ...series((at, value) => `${x(at)} ${y(value)}`), ...marks);
 }
 
+/** The stretches of samples that were measured one after another. */
+function stretches() {
+  const all = [];
+  samples.forEach((sample, at) => {
+    const before = samples[at - 1];
+    if (!before || before.backends.length === 0 || sample.at - before.at > LONGEST_GAP_MS) {
+      all.push([]);
+    }
+    if (sample.backends.length > 0) {
+      all.at(-1).push(sample);
+    }
+  });
+  return all;
+}
+
 export function drawCharts(status, history) {
-  const { backends } = status.switching;
+  // The writers' figures come through the metadata store. Without them, its zeros are no measurement.
+  const measured =
+    status.confirmed &&
+    status.nodes.every(
+      ({ role, liveness, figures }) => role !== "writer" || liveness !== "up" || Object.keys(figures).length > 0,
+    );
+  const backends = measured ? status.switching.backends : [];
   const now = Date.now();
   samples = [...samples.filter(({ at }) => at > now - LONGEST_SPAN_MS), { at: now, backends }];
   const writesOf = (sample, names) =>
     sample.backends.filter(({ name }) => names.includes(name)).reduce((sum, { writes }) => sum + writes, 0);
   const p99Of = (sample, backend) => (sample.backends.find(({ name }) => name === backend)?.p99_micros ?? 0) / 1000;
-  const names = backends.map(({ name }) => name);
+  const names = status.switching.backends.map(({ name }) => name);
 
   plot(byId("rate"), Math.max(...samples.map((sample) => writesOf(sample, names))), history, (place) =>
-    names.map((name, layer) => {
-      const edge = (layers) => samples.map((sample) => place(sample.at, writesOf(sample, names.slice(0, layers))));
-      return svg("polygon", {
-        class: `area ${tint(status, name)}`,
-        points: [...edge(layer + 1), ...edge(layer).reverse()].join(" "),
-      });
-    }),
+    stretches().flatMap((stretch) =>
+      names.map((name, layer) => {
+        const edge = (layers) => stretch.map((sample) => place(sample.at, writesOf(sample, names.slice(0, layers))));
+        return svg("polygon", {
+          class: `area ${tint(status, name)}`,
+          points: [...edge(layer + 1), ...edge(layer).reverse()].join(" "),
+        });
+      }),
+    ),
   );
   plot(
     byId("p99"),
@@ -71,18 +96,21 @@ export function drawCharts(status, history) {
     (place) =>
       names.map((name) => {
         // A second with no writes has no p99, so the line has a gap there.
-        const steps = samples.map((sample, at) =>
-          p99Of(sample, name) === 0
-            ? ""
-            : `${at > 0 && p99Of(samples[at - 1], name) > 0 ? "L" : "M"}${place(sample.at, p99Of(sample, name))}h0`,
+        const steps = stretches().flatMap((stretch) =>
+          stretch.map((sample, at) =>
+            p99Of(sample, name) === 0
+              ? ""
+              : `${at > 0 && p99Of(stretch[at - 1], name) > 0 ? "L" : "M"}${place(sample.at, p99Of(sample, name))}h0`,
+          ),
         );
         return svg("path", { class: `trace ${tint(status, name)}`, d: steps.join("") });
       }),
   );
 
   const refused = backends.reduce((sum, backend) => sum + backend.refused, 0);
-  byId("rate-now").textContent =
-    count(writesOf(samples.at(-1), names)) + (refused > 0 ? ` · ${count(refused)} refused` : "");
+  byId("rate-now").textContent = measured
+    ? count(writesOf(samples.at(-1), names)) + (refused > 0 ? ` · ${count(refused)} refused` : "")
+    : "unknown";
   show(
     byId("p99-now"),
     backends

@@ -15,13 +15,37 @@ export const html = (tag, attributes, ...children) => fill(document.createElemen
 export const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-/** Leaves unchanged children alone, so that a refresh takes neither the focus nor a click from the user. */
-export function show(parent, children) {
-  const same =
-    parent.children.length === children.length && children.every((child, at) => child.isEqualNode(parent.children[at]));
-  if (!same) {
-    parent.replaceChildren(...children);
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) {
+    return;
   }
+  if (old.nodeName !== fresh.nodeName || old.nodeType === Node.TEXT_NODE || old.dataset.order !== fresh.dataset.order) {
+    old.replaceWith(fresh);
+    return;
+  }
+  for (const name of new Set([...old.getAttributeNames(), ...fresh.getAttributeNames()])) {
+    if (!fresh.hasAttribute(name)) {
+      old.removeAttribute(name);
+    } else if (name === "style") {
+      old.style.cssText = fresh.style.cssText;
+    } else {
+      old.setAttribute(name, fresh.getAttribute(name));
+    }
+  }
+  show(old, [...fresh.childNodes]);
+}
+
+/** Changes the children in place, so that a refresh takes neither the focus nor a click from the user. */
+export function show(parent, children) {
+  const old = [...parent.childNodes];
+  old.forEach((child, at) => {
+    if (at < children.length) {
+      update(child, children[at]);
+    } else {
+      child.remove();
+    }
+  });
+  parent.append(...children.slice(old.length));
 }
 
 export const key = (style, label) => html("li", {}, html("span", { class: `cell ${style}` }), label);

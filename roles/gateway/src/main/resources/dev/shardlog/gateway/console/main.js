@@ -1,16 +1,20 @@
 // Asks for the token, then redraws everything from the cluster's status once a second.
 
-import { call, forgetToken, hasToken, keepToken } from "./api.js";
+import { call, hasToken, keepToken, signOut, whySignedOut } from "./api.js";
 import { drawCharts } from "./charts.js";
-import { byId, html, show } from "./dom.js";
+import { byId, count, html, show } from "./dom.js";
 import { drawChain, drawGrid, onChoice } from "./shards.js";
 import { drawPlans, onAction } from "./switching.js";
-import { drawTables } from "./tables.js";
+import { drawHistory, drawTables } from "./tables.js";
 
 const PERIOD_MS = 1000;
+/** A node that cannot reach the metadata store answers after 2 s. */
+const SILENT_AFTER_MS = 2500;
 let history = [];
+let latest = null;
+let asking = false;
+let askAgain = false;
 let timer = 0;
-let round = 0;
 
 function showHealth(colour, label, reasons) {
   Object.assign(byId("health"), { className: `pill ${colour}`, textContent: label, hidden: false });
@@ -22,65 +26,82 @@ function showHealth(colour, label, reasons) {
 }
 
 function askForToken(why) {
-  round++;
-  clearTimeout(timer);
-  forgetToken();
-  for (const id of ["board", "health", "sign-out"]) {
-    byId(id).hidden = true;
-  }
-  byId("reason").textContent = "";
   byId("sign-in").hidden = false;
   byId("sign-in-error").textContent = why;
   byId("token").focus();
+}
+
+function showSilence(why) {
+  byId("board").classList.add("stale");
+  showHealth("red", "no answer", [`This node does not answer${why}. Any writer or indexer serves this page.`]);
 }
 
 function draw(status) {
   byId("board").hidden = false;
   byId("cluster").textContent = status.cluster;
   showHealth(status.health.status, status.health.status, status.health.reasons);
+  byId("board").classList.toggle("stale", !status.confirmed);
+  byId("rejections").textContent =
+    status.rejected_writes > 0 ? `${count(status.rejected_writes)} acknowledged writes were rejected` : "";
   drawGrid(status);
   drawPlans(status);
   drawCharts(status, history);
-  drawTables(status, history);
+  drawTables(status);
 }
 
-/** A later round makes an earlier one's answers void, so an old picture never replaces a newer one. */
+/** One question is open at a time, so nothing that the user does can put off the verdict that the node is silent. */
 async function refresh() {
-  const mine = ++round;
-  clearTimeout(timer);
-  byId("sign-in").hidden = true;
-  byId("sign-out").hidden = false;
-  // The history and the chain need the metadata store. Without it they keep their last picture, and the status says why.
-  const [status, events] = await Promise.allSettled([call("GET", "/_cluster/status"), call("GET", "/_log/history")]);
-  if (mine !== round) {
+  askAgain = asking;
+  if (asking) {
     return;
   }
-  timer = setTimeout(refresh, PERIOD_MS);
-  history = events.value?.history ?? history;
-  byId("board").classList.toggle("stale", !status.value?.confirmed);
+  asking = true;
+  clearTimeout(timer);
+  const silence = setTimeout(showSilence, SILENT_AFTER_MS, "");
+  // The history needs the metadata store. Without it, it keeps its last picture, and the status says why.
+  const events = Promise.allSettled([call("GET", "/_log/history")]);
+  const [status] = await Promise.allSettled([call("GET", "/_cluster/status")]);
+  clearTimeout(silence);
   if (status.value) {
-    draw(status.value);
-    await Promise.allSettled([drawChain(status.value)]);
+    latest = status.value;
+    draw(latest);
+    drawChain(latest);
   } else if ([401, 403].includes(status.reason.status)) {
-    askForToken("The cluster does not accept this token.");
+    signOut("The cluster does not accept this token.");
+    return;
   } else {
-    showHealth("red", "no answer", [
-      `This node does not answer: ${status.reason.message}. Any writer or indexer serves this page.`,
-    ]);
+    showSilence(`: ${status.reason.message}`);
   }
+  events.then(([answer]) => {
+    history = answer.value?.history ?? history;
+    drawHistory(history);
+  });
+  asking = false;
+  timer = setTimeout(refresh, askAgain ? 0 : PERIOD_MS);
+}
+
+function begin() {
+  byId("sign-in").hidden = true;
+  byId("sign-out").hidden = false;
+  refresh();
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  keepToken(byId("token").value.trim());
+  const token = byId("token").value.trim();
   byId("token").value = "";
-  refresh();
+  if (/^[!-~]+$/.test(token)) {
+    keepToken(token);
+    begin();
+  } else {
+    askForToken("That is no token: it has a space, a curly quote or another character that is not ASCII.");
+  }
 });
-byId("sign-out").addEventListener("click", () => askForToken(""));
-onChoice(refresh);
+byId("sign-out").addEventListener("click", () => signOut(""));
+onChoice(() => drawChain(latest));
 onAction(refresh);
 if (hasToken()) {
-  refresh();
+  begin();
 } else {
-  askForToken("");
+  askForToken(whySignedOut());
 }

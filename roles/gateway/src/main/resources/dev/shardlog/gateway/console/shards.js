@@ -6,6 +6,7 @@ import { byId, count, html, key, show, size, tint } from "./dom.js";
 const SEGMENTS_SHOWN = 6;
 const grid = byId("grid");
 let chosen = 0;
+let segmentsShown = SEGMENTS_SHOWN;
 
 /** Expands a list such as "0-7,12". */
 function expand(list) {
@@ -33,15 +34,21 @@ function choose(shard) {
     cell?.setAttribute("tabindex", pressed ? 0 : -1);
   }
   chosen = shard;
+  segmentsShown = SEGMENTS_SHOWN;
 }
 
-/** Calls `changed` when the user picks another shard, by a click or with the arrow keys. */
+/** Calls `changed` when the user picks another shard, by a click or with the arrow keys, or asks for more of its chain. */
 export function onChoice(changed) {
   const pick = (shard) => {
     choose(shard);
     grid.children[shard].focus();
+    clearChain("");
     changed();
   };
+  byId("earlier").addEventListener("click", () => {
+    segmentsShown *= 4;
+    changed();
+  });
   grid.addEventListener("click", ({ target }) => target !== grid && pick(Number(target.value)));
   grid.addEventListener("keydown", (event) => {
     const row = Number(grid.style.getPropertyValue("--columns"));
@@ -85,24 +92,50 @@ export function drawGrid(status) {
   );
 }
 
+function clearChain(why) {
+  byId("chain-title").textContent = `Chain of shard ${chosen}`;
+  byId("chain-facts").textContent = why;
+  byId("earlier").hidden = true;
+  show(byId("chain"), []);
+}
+
+/** A takeover ends a segment without learning its size. */
+function extent({ start, end, bytes }) {
+  return end === null ? "open" : bytes === 0 && end > start ? "size unknown" : size(bytes);
+}
+
 export async function drawChain(status) {
-  const [shard] = (await call("GET", `/_log/shards?shards=${chosen}`)).shards;
-  if (shard.shard !== chosen) {
+  const asked = chosen;
+  const [answer] = await Promise.allSettled([
+    call("GET", `/_log/shards?shards=${asked}&segments=${segmentsShown + 1}`),
+  ]);
+  if (asked !== chosen) {
     return;
   }
+  if (!answer.value) {
+    clearChain(`unknown: ${answer.reason.message}`);
+    return;
+  }
+  const [shard] = answer.value.shards;
   byId("chain-title").textContent = `Chain of shard ${shard.shard}`;
   const tail = shard.tail === null ? "unknown" : count(shard.tail);
   byId("chain-facts").textContent = `${shard.writer ?? "no writer"} · head ${count(shard.head)} · tail ${tail}`;
-  const links = shard.segments
-    .slice(-SEGMENTS_SHOWN)
-    .map(({ id, backend, start, end, bytes }) =>
-      html(
-        "li",
-        { class: tint(status, backend), title: `Segment ${id}` },
-        html("div", {}, `${backend} · ${end === null ? "open" : size(bytes)}`),
-        html("div", { class: "quiet" }, `${count(start)} – ${end === null ? "" : count(end)}`),
+  byId("earlier").hidden = shard.segments.length <= segmentsShown;
+  show(
+    byId("chain"),
+    shard.segments
+      .slice(-segmentsShown)
+      .map((segment) =>
+        html(
+          "li",
+          { class: tint(status, segment.backend), title: `Segment ${segment.id}` },
+          html("div", {}, `${segment.backend} · ${extent(segment)}`),
+          html(
+            "div",
+            { class: "quiet" },
+            `${count(segment.start)} – ${segment.end === null ? "" : count(segment.end)}`,
+          ),
+        ),
       ),
-    );
-  const earlier = shard.segments.length - links.length;
-  show(byId("chain"), earlier > 0 ? [html("li", { class: "quiet" }, `${count(earlier)} earlier`), ...links] : links);
+  );
 }

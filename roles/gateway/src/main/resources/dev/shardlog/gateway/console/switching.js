@@ -57,16 +57,29 @@ async function check() {
   }
 }
 
+/** Without a refusal, nobody can say that a change was not made. */
+async function change(path, body) {
+  try {
+    return await call("POST", path, body);
+  } catch (error) {
+    if (error.status < 500 || error.type === "unavailable_exception") {
+      throw error;
+    }
+    throw new Error(`The outcome is unknown, and it may still take effect. Watch the plans above (${error.message}).`);
+  }
+}
+
 async function start() {
   const order = checked;
   approve(null);
-  const { warnings = [] } = await call("POST", "/_log/switch", order);
+  report([["quiet", "Sent. The outcome is unknown until the node answers…"]]);
+  const { warnings = [] } = await change("/_log/switch", order);
   report(warnings.map((warning) => ["warn", warning]));
 }
 
 async function steer({ action, order, step }) {
   if (action !== "rollback" || confirm(`Return the shards of order ${order} to where it found them?`)) {
-    await call("POST", `/_log/switch/_${action}`, {
+    await change(`/_log/switch/_${action}`, {
       order: Number(order),
       if_step: action === "resume" ? Number(step) : null,
     });
@@ -83,7 +96,10 @@ export function onAction(changed) {
     attempt(check());
   });
   byId("start").addEventListener("click", () => attempt(start()));
-  byId("plans").addEventListener("click", ({ target }) => target.dataset.action && attempt(steer(target.dataset)));
+  byId("plans").addEventListener(
+    "click",
+    ({ target }) => target.dataset.action && attempt(steer({ ...target.dataset })),
+  );
 }
 
 function describe({ state, shards, arrived, waves, released, pace }) {
@@ -99,14 +115,20 @@ function describe({ state, shards, arrived, waves, released, pace }) {
 }
 
 function planCard(status, plan) {
-  const button = (action, label) =>
-    html("button", { type: "button", "data-action": action, "data-order": plan.order, "data-step": plan.step }, label);
-  const back = button("rollback", "Roll back");
-  const buttons = {
-    running: [button("pause", "Pause"), back],
-    paused: [button("resume", "Resume"), back],
-    done: [back],
-  };
+  // Each button keeps its place and its meaning, so the second half of a double click cannot undo the first.
+  const button = (action, label, ...states) =>
+    html(
+      "button",
+      states.includes(plan.state)
+        ? { type: "button", "data-action": action, "data-order": plan.order, "data-step": plan.step }
+        : { type: "button", "aria-disabled": true, "data-order": plan.order },
+      label,
+    );
+  const buttons = [
+    button("pause", "Pause", "running"),
+    button("resume", "Resume", "paused"),
+    button("rollback", "Roll back", "running", "paused", "done"),
+  ];
   const filled = html("div", { class: plan.state === "rolled_back" ? "yellow" : tint(status, plan.to) });
   filled.style.width = `${(100 * plan.arrived) / Math.max(1, plan.shards)}%`;
   return html(
@@ -120,10 +142,10 @@ function planCard(status, plan) {
     ),
     html("div", { class: "bar" }, filled),
     html("p", { class: "quiet" }, describe(plan)),
+    html("div", { class: "buttons" }, ...buttons),
     ...(plan.reason === ""
       ? []
       : [html("p", { class: "warn" }, `${plan.reason[0].toUpperCase()}${plan.reason.slice(1)}.`)]),
-    html("div", { class: "buttons" }, ...(buttons[plan.state] ?? [])),
   );
 }
 

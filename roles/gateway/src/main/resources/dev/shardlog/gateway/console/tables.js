@@ -2,7 +2,10 @@
 
 import { byId, clock, count, html, show, size } from "./dom.js";
 
-function dot({ name, liveness, waiting_for }) {
+function dot({ name, liveness, waiting_for }, confirmed) {
+  if (!confirmed) {
+    return html("span", { class: "unknown", role: "img", title: `${name} was last known to be ${liveness}` });
+  }
   const waits = waiting_for === "" ? "" : `, and waits for ${waiting_for}`;
   return html("span", {
     class: liveness !== "up" ? "red" : waits ? "yellow" : "green",
@@ -11,16 +14,16 @@ function dot({ name, liveness, waiting_for }) {
   });
 }
 
-export function drawTables(status, history) {
+export function drawTables(status) {
   show(
     byId("nodes"),
     [...Map.groupBy(status.nodes, ({ role }) => role)].flatMap(([role, nodes]) => [
       html("span", {}, role),
-      html("span", { class: "dots" }, ...nodes.map(dot)),
+      html("span", { class: "dots" }, ...nodes.map((node) => dot(node, status.confirmed))),
       html(
         "span",
         { class: "quiet number" },
-        `${nodes.filter(({ liveness }) => liveness === "up").length} of ${nodes.length} up`,
+        `${status.confirmed ? nodes.filter(({ liveness }) => liveness === "up").length : "?"} of ${nodes.length} up`,
       ),
     ]),
   );
@@ -39,6 +42,9 @@ export function drawTables(status, history) {
         ),
       ),
   );
+}
+
+export function drawHistory(history) {
   show(
     byId("history"),
     history
