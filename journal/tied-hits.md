@@ -29,8 +29,9 @@ on a busy machine, before (4c78113) and after. It leaves out messages and JSON.
 | The first search in a new JVM | 29,000 | 261,000 |
 
 The last but one has 200,000 ties, each of which could come first. I guessed that Lucene was reading the field's index again whenever one tie displaced
-another, and prevented that; it took 30,082, so that code is gone. Skipping by hash, as for searches in which everything ties, is the likely cure, and is
-left to the store that replaces this one.
+another, and prevented that; it took 30,082, so that code is gone. Skipping the ties with high hashes (`TieSkipping`) brought it to 710, in a run on a
+much busier machine, where "everything, by price" took 827. Its first version lost hits when the last hit got a better value and a higher hash. The
+test passed until it was made to produce that.
 
 ## Edges of buckets
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.model.TieOrder;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -86,6 +87,40 @@ class PagingTest {
             }
             assertThat(pages(rig, "'sort':['price'],'search_after':[0]".concat(counting), PRODUCTS))
                     .isEqualTo(inOrder(n -> n % 3).subList(PRODUCTS / 3, PRODUCTS));
+        }
+    }
+
+    /** A search that counts every hit skips none, and so shows the right answer. */
+    @Test
+    void skippingAmongThousandsOfTiesLosesNoHit() {
+        Rig rig = new Rig(1, 1, 1);
+        rig.tuning = new IndexerTuning(Duration.ofSeconds(30), 64 << 20, 1 << 20, 2, 1 << 20);
+        rig.startAll().create("shop", PROPERTIES);
+        Random random = new Random(1);
+        for (int n = 0; n < 16_000; n++) {
+            int draw = random.nextInt(4000);
+            // The best values come late, so that the last hit changes its value while ties are being skipped.
+            boolean late = n % 4000 > 3600;
+            int value = late && draw < 200 ? 0 : late && draw > 3800 ? 9 : 1 + draw % 3;
+            rig.append(Write.upsert(
+                    "shop", "" + n, draw == 700 ? "{}" : "{\"price\":%d,\"kind\":\"k%d\"}".formatted(value, value)));
+            if (n % 4000 == 3999) {
+                rig.refresh("shop");
+            }
+        }
+        for (String field : List.of("price", "kind")) {
+            for (String options :
+                    List.of("'asc'", "'desc'", "{'missing':'_first'}", "{'order':'desc','missing':'_first'}")) {
+                for (String after : List.of("", ",'search_after':[" + (field.equals("kind") ? "'k2'" : "2") + "]")) {
+                    String sort = "'sort':[{'%s':%s}]%s,'track_total_hits':".formatted(field, options, after);
+                    for (int size : List.of(1, 2, 5, 40)) {
+                        assertThat(page(rig, "shop", sort + false, 0, size))
+                                .as(sort)
+                                .hasSize(size)
+                                .isEqualTo(page(rig, "shop", sort + true, 0, size));
+                    }
+                }
+            }
         }
     }
 

@@ -39,6 +39,9 @@ final class Sorts {
         Stream<SortField> asked = levels.isEmpty() && scoresDiffer
                 ? Stream.of(SortField.FIELD_SCORE)
                 : levels.stream().map(level -> fieldOf(index, level, budget));
+        if (levels.size() == 1 && levels.getFirst().by() == SortOrder.By.COLUMN) {
+            asked = asked.map(field -> TieSkipping.of(field, ties));
+        }
         Sort sort = new Sort(Stream.concat(asked, Stream.of(ties)).toArray(SortField[]::new));
         Object[] values = new Object[sort.getSort().length];
         for (int level = 0; level < search.after().size(); level++) {
