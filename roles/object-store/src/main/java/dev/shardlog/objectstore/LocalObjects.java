@@ -82,20 +82,25 @@ final class LocalObjects {
             return;
         }
         inventory.load(folder.sheets(), item -> index(item, unknown.remove(item.line.file())), hint -> {
-            if (!copies.containsKey(hint.entry().key()) && unknown.remove(hint.file())) {
+            if (!copies.containsKey(hint.entry().key()) && !isLeftOver(hint.entry()) && unknown.remove(hint.file())) {
                 index(inventory.add(hint), true);
             }
         });
         for (String name : unknown) {
             ObjectFile file = openUnlisted(name);
             if (file != null) {
-                admit(file, entry -> true);
+                admit(file, entry -> !isLeftOver(entry));
             } else {
                 LOG.warn("{} is damaged beyond telling what it held", name);
                 strays.add(name);
                 damageFound++;
             }
         }
+    }
+
+    /** Whether the inventory shows that an object whose file a start has found was deleted or replaced. */
+    private boolean isLeftOver(KeyVersion entry) {
+        return entry.live() && entry.version() <= horizon() && !entry.equals(get(entry.key()));
     }
 
     /** A misdirected write can put one file's header on another, so a header in an odd place proves nothing alone. */
@@ -170,6 +175,12 @@ final class LocalObjects {
                 && entry.equals(get(entry.key()))
                 && !hasObjectFile(entry.key())
                 && entry.live();
+    }
+
+    /** The name of the file that holds a key's entry; empty if there is none. */
+    String fileOf(String key) {
+        Copy copy = copies.get(key);
+        return copy == null || copy.file() == null ? "" : copy.file().name();
     }
 
     boolean hasObjectFile(String key) {

@@ -19,8 +19,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Damages a store's disks as far as the promise goes: some node keeps a sound copy of each byte of each entry. While an
- * old disk is about, some node also keeps its inventory, which is then the only record of what was deleted.
+ * Damages a store's disks as far as the promise goes: some node keeps a sound copy of each byte of each entry. Some holder
+ * also keeps its inventory, which is the only record of what was deleted.
  */
 final class Saboteur {
     private final SimStore store;
@@ -39,7 +39,7 @@ final class Saboteur {
         }
         Set<KeyVersion> elsewhere = soundBesides(node);
         Map<String, ObjectFile> sound = soundFiles(node);
-        boolean mayForget = loser < 0 || forgetfulBesides(loser) == 0;
+        boolean mayForget = loser < 0 ? forgetfulBesides(node) <= 1 : forgetfulBesides(loser) == 0;
         List<String> names = store.disk(node).filesWithData().stream()
                 .filter(name -> name.endsWith(ObjectFile.SUFFIX)
                         ? sound.containsKey(name)
@@ -67,11 +67,12 @@ final class Saboteur {
         List<Runnable> flips = new ArrayList<>();
         for (int each = 0; each < store.nodes.length; each++) {
             SimDisk disk = store.disk(each);
+            String current = store.nodes[each].local().fileOf(entry.key());
             int offset = each * (entry.size() / store.nodes.length);
             if (entry.equals(store.nodes[each].local().get(entry.key()))) {
                 soundFiles(each).values().stream()
-                        .filter(file -> file.header().entries().contains(entry))
-                        .limit(1)
+                        .filter(file -> file.name().equals(current)
+                                && file.header().entries().contains(entry))
                         .forEach(file -> flips.add(() -> disk.flipBit(file.name(), file.bodyAt() + offset)));
             }
         }
@@ -110,10 +111,11 @@ final class Saboteur {
         for (int other = 0; other < store.nodes.length; other++) {
             if (other != node) {
                 LocalObjects local = store.nodes[other].local();
-                soundFiles(other).values().stream()
-                        .flatMap(file -> file.header().entries().stream())
-                        .filter(entry -> entry.equals(local.get(entry.key())))
-                        .forEach(sound::add);
+                soundFiles(other)
+                        .forEach((name, file) -> file.header().entries().stream()
+                                .filter(entry ->
+                                        name.equals(local.fileOf(entry.key())) && entry.equals(local.get(entry.key())))
+                                .forEach(sound::add));
             }
         }
         return sound;

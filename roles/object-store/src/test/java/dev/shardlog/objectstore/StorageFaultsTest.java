@@ -10,6 +10,7 @@ import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.StorageFault;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +110,21 @@ class StorageFaultsTest {
         store.powerCycle();
         putAndSettle("a");
         expectMended("a");
+    }
+
+    @Test
+    void aFileThatOutlivedItsDeleteDoesNotBringItsObjectBack() throws IOException {
+        useOneNode();
+        putAndSettle("a");
+        String name = firstFile(0);
+        byte[] file = store.disk(0).peek(name);
+        world.await(store.delete(0, List.of("a")));
+        store.settle();
+
+        store.disk(0).replace(name, file);
+        store.powerCycle();
+        assertThat(world.await(store.get(0, "a"))).isEmpty();
+        assertThat(store.objectFiles(0)).isEmpty();
     }
 
     @Test
