@@ -71,6 +71,10 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} is up, but has not caught up."}
+      - alert: ShardlogWritesRejected
+        expr: max(shardlog_rejected_writes) > 0 and max(increase(shardlog_node_failed_writes[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} acknowledged writes were not applied. GET /_log/rejections lists them."}
       - alert: ShardlogCertificateEnds
         expr: min by (node) (shardlog_node_certificate_expires_s) - time() < 30 * 86400
         labels: {severity: ticket}

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param moving the shards that are on their way to their desired backend
  * @param unwritable the shards that take no writes now
  * @param unsearchable the shards that answer no queries now
+ * @param rejectedWrites how many acknowledged writes that the log still holds were not applied
  */
 public record Status(
         String cluster,
@@ -22,6 +23,7 @@ public record Status(
         List<Integer> moving,
         List<Integer> unwritable,
         List<Integer> unsearchable,
+        long rejectedWrites,
         Switching switching,
         List<NodeView> nodes,
         List<ConsumerList.ConsumerView> consumers) {

@@ -71,6 +71,10 @@ public final class SearchClient {
                 }));
     }
 
+    public RejectionFinder rejections() {
+        return new RejectionFinder(access, indexers);
+    }
+
     /** {@code _search} and {@code _count}. */
     public Searching searching() {
         return searching;

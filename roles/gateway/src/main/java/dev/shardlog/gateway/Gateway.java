@@ -134,6 +134,7 @@ public final class Gateway implements HttpServer.Handler {
         routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_fallback", plans::exclude);
         routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
         routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
+        routes.add(READ, "GET /_log/rejections", replicas::rejections, "index", "from", "limit");
 
         routes.add(MONITOR, "GET /_log/consumers", consumers::list);
         routes.add(READ, "PUT /_log/consumers/{name}", consumers::register);

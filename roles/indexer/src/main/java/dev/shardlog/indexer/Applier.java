@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Document;
@@ -9,6 +9,7 @@ import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
+import dev.shardlog.documents.writes.RejectionLog;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.Lookup;
 import dev.shardlog.index.store.RefreshBatch;
@@ -45,14 +46,16 @@ final class Applier implements Documents {
     record Work(int slot, LogSource.Slice slice, long stopAt) {}
 
     /**
-     * @param wanted by index, the fields that must be in the metadata before some shard can go on
+     * @param waiting whether some shard waits for the metadata
+     * @param proposal what to commit for those shards, if there is anything and the caller asked
      * @param unreadable the slots whose slices could not be decoded
      * @param lastFailure why the latest failed write failed; empty if none did
      */
     record Progress(
             long[] positions,
             long changedBytes,
-            Map<String, Map<String, Field>> wanted,
+            boolean waiting,
+            Command.@Nullable Put proposal,
             List<Integer> unreadable,
             List<RecentOutcomes.Run> outcomes,
             int failed,
@@ -63,8 +66,8 @@ final class Applier implements Documents {
     private final Mappings mappings;
     private final long maxChangedBytes;
     private final long[] positions;
-    private final Effects effects;
     private final List<Notes> notes;
+    private final DocumentCounts counts;
     private Map<String, RefreshBatch.Change> changed = new LinkedHashMap<>();
     private Map<String, RefreshBatch.Change> indexing = Map.of();
     private List<RefreshBatch.Purge> purges = new ArrayList<>();
@@ -74,23 +77,31 @@ final class Applier implements Documents {
     private Lookup lookup;
 
     private String lastFailure = "";
+    private boolean waiting;
 
     Applier(Partition partition, IndexStore store, Mappings mappings, long maxChangedBytes) throws IOException {
+        this(partition, store, mappings, maxChangedBytes, DocumentCounts.MOST_IN_PARTITION);
+    }
+
+    Applier(Partition partition, IndexStore store, Mappings mappings, long maxChangedBytes, long maxDocuments)
+            throws IOException {
         this.partition = partition;
         this.store = store;
         this.mappings = mappings;
         this.maxChangedBytes = maxChangedBytes;
         this.positions = store.positions().clone();
-        this.effects = new Effects(this, mappings);
         this.notes = IntStream.range(0, positions.length)
                 .mapToObj(slot -> new Notes(this, partition.shards().get(slot), positions[slot]))
                 .toList();
         this.view = store.acquire();
         this.lookup = store.lookupIn(view);
+        this.counts = new DocumentCounts(view, partition.shards(), maxDocuments);
     }
 
     /** Applies as much as the mappings in {@code state} and the memory budget allow. */
-    Progress apply(ClusterState state, List<Work> works) throws IOException {
+    Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
+        Effects effects = new Effects(this, mappings, state);
+        waiting = false;
         lastFailure = "";
         List<RecentOutcomes.Run> runs = new ArrayList<>();
         List<Integer> unreadable = new ArrayList<>();
@@ -101,7 +112,7 @@ final class Applier implements Documents {
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
             try {
-                failed += apply(state, work, work.slice().records().get(), run.outcomes());
+                failed += apply(effects.of(notes.get(work.slot())), work, proposes, run.outcomes());
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());
@@ -111,11 +122,12 @@ final class Applier implements Documents {
             }
         }
         return new Progress(
-                positions.clone(), changedBytes, effects.takeWanted(), unreadable, runs, failed, lastFailure);
+                positions.clone(), changedBytes, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
     }
 
-    private int apply(ClusterState state, Work work, List<LogRecord> records, List<Outcome> outcomes)
+    private int apply(Effects.ShardEffects effects, Work work, boolean proposes, List<Outcome> outcomes)
             throws IOException {
+        List<LogRecord> records = work.slice().records().get();
         int slot = work.slot();
         int shard = partition.shards().get(slot);
         int failed = 0;
@@ -128,9 +140,12 @@ final class Applier implements Documents {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
-            Outcome outcome = effects.apply(state, shard, notes.get(slot), record);
+            Outcome outcome = effects.apply(record);
             if (outcome == null) {
-                effects.lookAhead(state, notes.get(slot), records.subList(i + 1, records.size()));
+                waiting = true;
+                if (proposes) {
+                    effects.plan(records.subList(i, records.size()));
+                }
                 break;
             }
             // A write with conditions has a sender who hears of its failure.
@@ -151,23 +166,46 @@ final class Applier implements Documents {
         RefreshBatch.Change change =
                 new RefreshBatch.Change(shard, mapping, now, earlier != null ? earlier.replaces() : existed);
         changed.put(key, change);
+        counts.add(shard, mapping.index(), now != null, existed);
         changedBytes += change.bytes() - (earlier == null ? 0 : earlier.bytes());
     }
 
     @Override
-    public void purge(int shard, String scope, long beforeMicros) {
+    public boolean isFull(int shard) {
+        return counts.isFull(shard);
+    }
+
+    @Override
+    public void purge(int shard, String scope, long beforeMicros) throws IOException {
+        if (beforeMicros == EVERYTHING) {
+            counts.drop(
+                    shard,
+                    scope,
+                    view,
+                    Stream.concat(indexing.values().stream(), changed.values().stream())
+                            .toList());
+        }
         purges.add(new RefreshBatch.Purge(shard, scope, beforeMicros));
     }
 
     /** Reads a document of the index that has this name at the shard's present position. */
     IndexerMessages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
         String scope = notes.get(slot).scopeOf(name);
-        return new IndexerMessages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
+        return scope == null
+                ? new IndexerMessages.Found(false, null, positions[slot])
+                : new IndexerMessages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
     }
 
     /** Known only for the writes of requests that have an idempotency key. */
     Outcome notedOutcome(int slot, long position) throws IOException {
         return notes.get(slot).outcomeAt(position);
+    }
+
+    /** A shard's rejections, without those that the log has left behind. */
+    RejectionLog rejections(int slot, long head) throws IOException {
+        RejectionLog log = notes.get(slot).rejections();
+        log.trim(head);
+        return log;
     }
 
     @Override
@@ -189,6 +227,7 @@ final class Applier implements Documents {
     /** Hands over the changes so far. They stay readable here until {@link #forgetIndexed}. */
     RefreshBatch freeze() {
         Invariants.require(indexing.isEmpty(), "one batch is indexed at a time");
+        notes.forEach(Notes::save);
         indexing = changed;
         changed = LinkedHashMap.newLinkedHashMap(indexing.size());
         changedBytes = 0;

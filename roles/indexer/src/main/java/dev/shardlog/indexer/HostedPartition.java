@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -33,6 +34,7 @@ final class HostedPartition {
     private @Nullable Replica replica;
     private long[] openedAt = {};
     private String opening = "opening its files";
+    private long rejections;
     private boolean held = true;
 
     /** Whether nothing is open, or opening, or closing. */
@@ -115,10 +117,17 @@ final class HostedPartition {
         if (replica != null) {
             replica.tick();
         }
+        if (replica != null && lineageOf(replica) == Lineage.FOLLOWS) {
+            reopen("an earlier release wrote its files, which may differ from another replica's", true);
+        }
         if (replica != null) {
             snapshots.tick(replica);
             noteProgress(replica);
         }
+    }
+
+    private Lineage lineageOf(Replica open) {
+        return Lineage.of(open.store(), Snapshot.of(around.metadata().state(), partition));
     }
 
     private void noteProgress(Replica open) {
@@ -144,6 +153,13 @@ final class HostedPartition {
         List<String> problems = new ArrayList<>(snapshots.problems());
         if (shortage != null) {
             problems.add("cannot store partition " + partition.id() + ": " + shortage);
+        }
+        if (replica != null
+                && partition.replicas().size() > 1
+                && !replica.store().lineage().equals(IndexStore.FROM_LOG)
+                && lineageOf(replica) != Lineage.SETTLED) {
+            problems.add(
+                    "partition " + partition.id() + " may differ from its other replicas until it has a new snapshot");
         }
         return problems;
     }
@@ -184,6 +200,12 @@ final class HostedPartition {
 
     long lagMillis() {
         return replica == null ? 0 : replica.lag().millis();
+    }
+
+    /** 0 unless this is the first of its replicas that are up, so that each is counted once. */
+    long rejections(ClusterState state) {
+        rejections = replica == null ? rejections : replica.rejections().total();
+        return Recovery.replicasUp(state, partition).indexOf(around.name()) == 0 ? rejections : 0;
     }
 
     long failedWrites() {

@@ -11,6 +11,7 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.Partition;
+import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Condition;
@@ -87,6 +88,15 @@ public final class Indexer {
         network.serve(
                 IndexerMessages.DigestShard.class,
                 digest -> holding(digest.shard()).replica().digest(digest.shard(), digest.position()));
+        network.serve(
+                RejectionMessages.Count.class,
+                count -> holding(count.target().partition())
+                        .replica()
+                        .rejections()
+                        .count(count.target().floors(), count.indexes()));
+        network.serve(
+                RejectionMessages.ListFrom.class,
+                list -> holding(list.shard()).replica().rejections().list(list));
         loop.every(TICK, this::tick);
         loop.every(PASS_PERIOD, this::pass);
     }
@@ -114,6 +124,11 @@ public final class Indexer {
         figures.put(
                 "failed_writes",
                 holdings.stream().mapToLong(HostedPartition::failedWrites).sum());
+        figures.put(
+                RejectionMessages.FIGURE,
+                holdings.stream()
+                        .mapToLong(holding -> holding.rejections(state))
+                        .sum());
         // A replica that lags is not ready, but still answers when no other can.
         figures.put("serving", holdings.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);
         String waitingFor = holdings.stream()

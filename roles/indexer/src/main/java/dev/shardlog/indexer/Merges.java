@@ -1,7 +1,9 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.WideMerges;
 import java.io.IOException;
+import java.util.concurrent.Semaphore;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.MergePolicy;
 import org.apache.lucene.index.MergeTrigger;
@@ -12,6 +14,9 @@ import org.slf4j.LoggerFactory;
 /** Merges on threads of their own. Lucene counts adding a batch's segment as a merge too, but that must not queue. */
 final class Merges extends ConcurrentMergeScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(Merges.class);
+
+    /** Shared by all partitions, as the heap is. */
+    private static final Semaphore WIDE_MERGE = new Semaphore(1, true);
 
     Merges() {
         // Room for several merges, so that a large one does not stall refreshes.
@@ -37,7 +42,17 @@ final class Merges extends ConcurrentMergeScheduler {
 
     @Override
     protected void doMerge(MergeSource source, MergePolicy.OneMerge merge) throws IOException {
-        PageCache.passingThrough(() -> super.doMerge(source, merge));
+        boolean wide = WideMerges.isWide(merge);
+        if (wide) {
+            WIDE_MERGE.acquireUninterruptibly();
+        }
+        try {
+            PageCache.passingThrough(() -> super.doMerge(source, merge));
+        } finally {
+            if (wide) {
+                WIDE_MERGE.release();
+            }
+        }
     }
 
     @Override

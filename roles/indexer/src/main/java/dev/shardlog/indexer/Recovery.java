@@ -45,6 +45,10 @@ final class Recovery {
     /** How long the log waits for a peer's snapshot, or for the store to return. Either is much quicker to open. */
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    /** About a minute's work. */
+    private static final long MOST_REPLAYED = 2_000_000;
+
+    private static final Duration PROBE_PAUSE = Duration.ofMillis(200);
     private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
 
     /** @param passedOver the manifest of a snapshot that could not be had, if the log stood in for it */
@@ -98,7 +102,8 @@ final class Recovery {
         return around.metadata()
                 .sync()
                 .thenCompose(state -> fromLocalFiles(state)
-                        .thenCompose(local -> local.isPresent() ? completedFuture(local.get()) : rebuild(state)));
+                        .thenCompose(
+                                local -> local.isPresent() ? replayedIfInherited(local.get(), state) : rebuild(state)));
     }
 
     CompletableFuture<Done> deleteFiles() {
@@ -130,6 +135,33 @@ final class Recovery {
                     localAttempts = 0;
                     return error == null ? opened : Optional.empty();
                 });
+    }
+
+    /** Replicas of 0.2.0 could skip sound writes. While the whole log is there, and short, replaying it brings those back. */
+    private CompletableFuture<Opened> replayedIfInherited(Opened local, ClusterState state) {
+        long[] positions = local.store().positions();
+        if (!local.store().isInherited() || Arrays.stream(positions).sum() > MOST_REPLAYED) {
+            return completedFuture(local);
+        }
+        long startNs = loop.nowNs();
+        return loop.retry(PROBE_PAUSE, () -> !loop.hasElapsed(startNs, PATIENCE), () -> probeLog(positions))
+                .handle((whole, error) -> error == null)
+                .thenCompose(whole -> !whole
+                        ? completedFuture(local)
+                        : onFiles(() -> {
+                                    local.applier().close();
+                                    local.store().close();
+                                    return Done.DONE;
+                                })
+                                .thenCompose(closed -> fromLog(state, null)));
+    }
+
+    /** Fails unless each shard that has reached a position can be read from its start. */
+    private CompletableFuture<?> probeLog(long[] positions) {
+        return Futures.all(IntStream.range(0, positions.length)
+                .filter(slot -> positions[slot] > 0)
+                .mapToObj(slot -> around.log().read(partition.shards().get(slot), 0, 1))
+                .toList());
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {
@@ -195,10 +227,7 @@ final class Recovery {
         if (!hopeless && !loop.hasElapsed(missed.sinceNs(), PATIENCE)) {
             return failedFuture(missed.why());
         }
-        return Futures.all(IntStream.range(0, partition.shards().size())
-                        .filter(slot -> snapshot.positions()[slot] > 0)
-                        .mapToObj(slot -> around.log().read(partition.shards().get(slot), 0, 1))
-                        .toList())
+        return probeLog(snapshot.positions())
                 .exceptionally(error -> {
                     throw Failure.retryable(missed.why().getMessage() + ", and the log cannot be read from its start: "
                             + Failure.of(error).getMessage());

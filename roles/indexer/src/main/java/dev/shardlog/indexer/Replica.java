@@ -1,25 +1,22 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +31,7 @@ final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
     private static final int MAX_QUEUED_GETS = 4096;
+    private static final int FORGOTTEN_FIELDS = 30_000;
 
     /** The lanes of a partition, which outlive its replicas. */
     record Lanes(Worker apply, Worker index) {}
@@ -51,11 +49,13 @@ final class Replica {
     private final FileGuard guard;
     private final Applier applier;
     private final long bufferBytes;
+    private final int mostForgottenFields;
     private final Ending ending;
     private final Feeds feeds;
     private final Waiters waiters;
     private final Lag lag;
     private final RecentOutcomes outcomes;
+    private final RejectionReader rejections;
     private final Trigger applySoon;
     private final Trigger refreshSoon;
     private final long[] demanded;
@@ -86,6 +86,8 @@ final class Replica {
         this.store = store;
         this.applier = applier;
         this.bufferBytes = bufferBytes;
+        // By chance, so that a partition's replicas seldom close at the same time.
+        this.mostForgottenFields = FORGOTTEN_FIELDS + loop.random().nextInt(3 * FORGOTTEN_FIELDS);
         this.ending = ending;
         this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
         this.applied = store.positions();
@@ -95,6 +97,7 @@ final class Replica {
         this.waiters = new Waiters(loop, around.name());
         this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
         this.lag = new Lag(loop, around.log(), partition.shards());
+        this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
         this.refreshSoon = new Trigger(loop, around.tuning().refreshPeriod(), () -> {
             refreshDue = true;
@@ -127,7 +130,8 @@ final class Replica {
         }
         applying = true;
         ClusterState state = around.metadata().state();
-        step(lanes.apply(), () -> applier.apply(state, works), progress -> {
+        boolean proposes = !extendingMapping;
+        step(lanes.apply(), () -> applier.apply(state, works, proposes), progress -> {
             applying = false;
             boolean moved = !Arrays.equals(applied, progress.positions());
             applied = progress.positions();
@@ -140,11 +144,11 @@ final class Replica {
                 refreshSoon.request();
                 refresh();
             }
-            if (!progress.wanted().isEmpty()) {
-                extendMapping(state, progress.wanted());
+            if (progress.proposal() != null) {
+                extendMapping(progress.proposal());
             }
             // Shards that wait for a mapping are tried again when it is settled, or when others have work.
-            if (moved || progress.wanted().isEmpty() || !extendingMapping) {
+            if (moved || !progress.waiting() || !extendingMapping) {
                 applySoon.request();
             }
         });
@@ -163,19 +167,16 @@ final class Replica {
     }
 
     /** Proposes the fields. Whether this proposal or a rival's wins, the next round finds them decided. */
-    private void extendMapping(ClusterState state, Map<String, Map<String, Field>> wanted) {
-        if (extendingMapping) {
-            return;
-        }
+    private void extendMapping(Command.Put proposal) {
         extendingMapping = true;
-        List<CompletableFuture<ClusterState>> commits = new ArrayList<>();
-        wanted.forEach((index, fields) ->
-                commits.add(around.metadata().commit(around.mappings().extend(state, index, fields))));
         Runnable resume = () -> {
             extendingMapping = false;
             applySoon.request();
         };
-        loop.when(Futures.all(commits), done -> resume.run(), failure -> loop.schedule(MAPPING_RETRY, resume));
+        loop.when(
+                around.metadata().commit(proposal),
+                done -> resume.run(),
+                failure -> loop.schedule(MAPPING_RETRY, resume));
     }
 
     private void refresh() {
@@ -242,6 +243,18 @@ final class Replica {
         });
     }
 
+    /** Runs a task on the apply lane, once every write below these positions has been applied. */
+    <T> CompletableFuture<T> onceApplied(long[] floors, Callable<T> task) {
+        if (!Positions.reach(applied, floors)) {
+            around.log().hurry();
+        }
+        return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> run(lanes.apply(), task));
+    }
+
+    RejectionReader rejections() {
+        return rejections;
+    }
+
     /** Completes once searches reflect every write below these positions. */
     CompletableFuture<Done> awaitSearchable(long[] floors) {
         if (!Positions.reach(demanded, floors)) {
@@ -273,7 +286,15 @@ final class Replica {
 
     /** Makes what is searchable the state that a restart begins from. */
     CompletableFuture<long[]> commit() {
-        return run(lanes.index(), store::commit).thenApply(positions -> committed = positions);
+        return run(lanes.index(), store::commit).thenApply(positions -> {
+            loop.detach(run(lanes.index(), store::forgottenFields).thenAccept(fields -> {
+                if (fields > mostForgottenFields) {
+                    end("to free the memory of " + fields + " fields of deleted indexes", false);
+                }
+            }));
+            committed = positions;
+            return positions;
+        });
     }
 
     CompletableFuture<IndexStore.Pin> pin() {

@@ -18,8 +18,14 @@ import org.slf4j.LoggerFactory;
  *
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
  * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one
+ * @param lineage that of its files; null if an earlier release uploaded it
  */
-record Snapshot(String uploader, String manifest, long[] positions, boolean damaged) {
+record Snapshot(
+        String uploader,
+        String manifest,
+        long[] positions,
+        boolean damaged,
+        @Nullable String lineage) {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
@@ -50,7 +56,7 @@ record Snapshot(String uploader, String manifest, long[] positions, boolean dama
     }
 
     private Snapshot asDamaged() {
-        return new Snapshot(uploader, manifest, positions, true);
+        return new Snapshot(uploader, manifest, positions, true, lineage);
     }
 
     /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Snapshots {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
     private static final long LEAST_PERIOD_MILLIS = 5_000;
+    private static final long LEAD_MILLIS = 1_000;
     private static final long MOST_PERIOD_MILLIS = 300_000;
     /** Large uploads are spaced out up to this, which still lets cleanup follow within 30 s. */
     private static final long MOST_STRETCHED_MILLIS = 18_000;
@@ -60,6 +61,7 @@ final class Snapshots {
     /** How much of its period the usual uploader waits. Partitions that all uploaded at once would starve the log. */
     private double shareOfPeriod;
 
+    private boolean leading;
     private boolean uploading;
     private boolean committing;
     private int failedUploads;
@@ -86,14 +88,17 @@ final class Snapshots {
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
-        boolean useful = isDamaged() || !Arrays.equals(replica.searchable(), covered);
+        leading = Lineage.of(replica.store(), current) == Lineage.LEADS;
+        boolean useful = isDamaged() || leading || !Arrays.equals(replica.searchable(), covered);
         if (useful) {
             if (loop.hasElapsed(usefulNs, PAUSE)) {
                 shareOfPeriod = loop.random().nextDouble();
             }
             usefulNs = loop.nowNs();
         }
-        if (!useful || !Positions.reach(replica.searchable(), covered)) {
+        if (Lineage.of(replica.store(), current) == Lineage.FOLLOWS
+                || !useful
+                || !Positions.reach(replica.searchable(), covered)) {
             waitingSinceNs = loop.nowNs();
         } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
@@ -147,6 +152,9 @@ final class Snapshots {
         List<String> replicas = state.shard(partition.id()).replicas();
         String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
         Member member = state.members().get(usual);
+        if (leading) {
+            return Duration.ofMillis(usual.equals(around.name()) ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS);
+        }
         if (usual.equals(around.name()) || member == null || !member.up() || !replicas.contains(usual)) {
             return Duration.ofMillis((long) (shareOfPeriod
                     * Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI))));
@@ -167,6 +175,7 @@ final class Snapshots {
                                 .thenCompose(pin -> publish(
                                                 new Upload(around, objects, replica, name, pin, previous),
                                                 pin,
+                                                replica.store().lineage(),
                                                 replaces)
                                         .whenComplete((state, error) -> replica.unpin(pin)))),
                 state -> finish(null),
@@ -193,8 +202,8 @@ final class Snapshots {
         });
     }
 
-    private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, long replaces) {
-        Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false);
+    private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, String lineage, long replaces) {
+        Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false, lineage);
         lastUploadBytes = upload.totalBytes();
         return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
     }

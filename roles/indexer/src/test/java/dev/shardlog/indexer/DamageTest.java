@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -170,6 +171,9 @@ class DamageTest {
             write(rig);
             rig.awaitCleanup();
         }
+        // One replaced document is too few for a merge, so its segment keeps a file of deletions.
+        rig.append(Write.upsert("shop", rig.model.documents.keySet().iterator().next(), "{}"));
+        rig.awaitCleanup();
         return rig;
     }
 

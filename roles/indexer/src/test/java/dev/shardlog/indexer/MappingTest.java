@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class MappingTest {
     @Test
-    void typesAreGuessedAsOpenSearchGuessesThem() {
+    void typesAreGuessedAsOpenSearchGuessesThemButForFractions() {
         Rig rig = new Rig(1, 2, 2).startAll();
         rig.append(Write.upsert("shop", "a", """
                 {"s": "2027", "n": [null, 1, 2.5], "f": 1.5, "b": true, "d": "2027-01-05T10:00:00Z",
@@ -24,12 +24,12 @@ class MappingTest {
         assertThat(rig.await(rig.indexes.mapping("shop")).at("/shop/mappings/properties"))
                 .isEqualTo(Rig.JSON.readTree("""
                         {"s": {"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}},
-                         "n": {"type": "long"}, "f": {"type": "float"}, "b": {"type": "boolean"}, "d": {"type": "date"},
+                         "n": {"type": "double"}, "f": {"type": "double"}, "b": {"type": "boolean"}, "d": {"type": "date"},
                          "o": {"properties": {"x": {"type": "long"}}}, "p": {"properties": {"q": {"type": "long"}}},
                          "empty": {"type": "object"}}"""));
         for (String query : List.of(
                 "{\"term\":{\"s.keyword\":\"2027\"}}",
-                "{\"term\":{\"n\":2}}",
+                "{\"term\":{\"n\":2.5}}",
                 "{\"term\":{\"f\":\"1.5\"}}",
                 "{\"match\":{\"b\":true}}",
                 "{\"term\":{\"d\":\"2027-01-05\"}}",

@@ -72,6 +72,8 @@ final class Model {
             } catch (JacksonException | ClassCastException | ArithmeticException | IllegalArgumentException refused) {
                 failed++;
             }
+        } else {
+            failed++;
         }
     }
 

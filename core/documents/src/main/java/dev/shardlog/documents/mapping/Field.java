@@ -1,5 +1,6 @@
 package dev.shardlog.documents.mapping;
 
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import java.util.Collections;
 import java.util.Map;
@@ -8,13 +9,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the values at one path are indexed. It never changes once it is in the metadata.
+ * How the values at one path are indexed. Once it is in the metadata it never changes, except that
+ * {@link #DYNAMIC_LONG} may become {@link #DYNAMIC_DOUBLE}, which takes the same values.
  *
  * @param indexed whether queries may name it
  * @param docValues whether its values are also kept as a column
  * @param ignoreAbove the longest keyword that is indexed, in characters
  * @param analyzer null for the standard one
  * @param fields other ways to index the same values, by the name that follows the path
+ * @param dynamicNumber whether its values are {@link DynamicNumber}s. Its type then says only how to sort and sum them
  */
 public record Field(
         FieldType type,
@@ -22,7 +25,8 @@ public record Field(
         boolean docValues,
         int ignoreAbove,
         @Nullable Analysis analyzer,
-        NavigableMap<String, Field> fields) {
+        NavigableMap<String, Field> fields,
+        boolean dynamicNumber) {
     public static final int NO_LIMIT = Integer.MAX_VALUE;
 
     /** What a string gets when no mapping names its field. */
@@ -34,6 +38,35 @@ public record Field(
             null,
             Collections.unmodifiableNavigableMap(new TreeMap<>(Map.of(
                     "keyword", new Field(FieldType.KEYWORD, true, true, 256, null, Collections.emptyNavigableMap())))));
+
+    /** What a number gets when no mapping names its field, for as long as all its values are whole. */
+    public static final Field DYNAMIC_LONG =
+            new Field(FieldType.LONG, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true);
+
+    public static final Field DYNAMIC_DOUBLE =
+            new Field(FieldType.DOUBLE, true, true, NO_LIMIT, null, Collections.emptyNavigableMap(), true);
+
+    public Field(
+            FieldType type,
+            boolean indexed,
+            boolean docValues,
+            int ignoreAbove,
+            @Nullable Analysis analyzer,
+            NavigableMap<String, Field> fields) {
+        this(type, indexed, docValues, ignoreAbove, analyzer, fields, false);
+    }
+
+    /** The path under which a dynamic number's doubles are indexed. No field has it, since it ends in a blank part. */
+    public static String realsOf(String path) {
+        return path + ".";
+    }
+
+    /** Whether declaring {@code other} asks for nothing that this field does not do. */
+    public boolean satisfies(Field other) {
+        return equals(other)
+                || (dynamicNumber && other.equals(of(type)))
+                || (equals(DYNAMIC_DOUBLE) && other.equals(of(FieldType.FLOAT)));
+    }
 
     /** How its text is cut into words. */
     public Analysis analysis() {

@@ -10,7 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of one index, as of some state of the metadata. Later states only add fields.
+ * The fields of one index, as of some state of the metadata. Later states only add fields, or widen them.
  *
  * @param index the {@linkplain Names#scope scope} of its documents and fields, which no other index ever has
  * @param version rises whenever a field is added
@@ -38,6 +38,16 @@ public record Mapping(String index, long version, Map<String, Field> fields) {
         return parent == null ? null : parent.fields().get(path.substring(path.lastIndexOf('.') + 1));
     }
 
+    /** Whether this is a dynamic number that has had only whole values, and {@code field} says that it has others. */
+    public boolean isWidenedBy(String path, Field field) {
+        return Field.DYNAMIC_LONG.equals(fields.get(path)) && field.equals(Field.DYNAMIC_DOUBLE);
+    }
+
+    /** Whether any of these fields is new. */
+    public boolean growsBy(Map<String, Field> wanted) {
+        return !fields.keySet().containsAll(wanted.keySet());
+    }
+
     /** The path of the enclosing object; empty at the top. */
     public static String parentOf(String path) {
         return path.substring(0, Math.max(0, path.lastIndexOf('.')));
@@ -49,16 +59,21 @@ public record Mapping(String index, long version, Map<String, Field> fields) {
             throw Failure.invalid(
                     "a field's path has " + path.length() + " characters; the limit is " + MAX_PATH_CHARS);
         }
+        checkName(path);
         String[] names = path.split("\\.", -1);
-        if (Arrays.stream(names).anyMatch(String::isBlank)
-                || !UTF_8.newEncoder().canEncode(path)) {
-            throw Failure.invalid("invalid field name [" + path + "]: it must be valid Unicode with no blank part");
-        }
         if (names.length > Limits.DOCUMENT_DEPTH) {
             throw Failure.invalid("field [" + path + "] is more than " + Limits.DOCUMENT_DEPTH + " levels deep");
         }
         if (RESERVED.contains(names[0])) {
             throw Failure.invalid("field [" + names[0] + "] is a metadata field and cannot be part of a document");
+        }
+    }
+
+    /** The rules of {@link #checkPath} that hold for every part of a path too. */
+    public static void checkName(String path) {
+        if (Arrays.stream(path.split("\\.", -1)).anyMatch(String::isBlank)
+                || !UTF_8.newEncoder().canEncode(path)) {
+            throw Failure.invalid("invalid field name [" + path + "]: it must be valid Unicode with no blank part");
         }
     }
 

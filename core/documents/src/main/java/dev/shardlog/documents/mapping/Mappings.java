@@ -3,14 +3,11 @@ package dev.shardlog.documents.mapping;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Stored;
-import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Wire;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  * The mappings in the metadata. Any thread may read them.
  *
  * <pre>
- * indexes/SCOPE        empty; rewritten with each new field, so its version guards the whole mapping
- * fields/SCOPE/PATH    a {@link Field}, written once
+ * indexes/SCOPE         an {@link IndexHeader}; rewritten with each change, so its version guards the whole mapping
+ * fields/SCOPE/PATH     a {@link StoredField}, written once
+ * fields/SCOPE/PATH.    empty; there once a dynamic number has had a value that is no long
+ * fields-turn           empty; rewritten with each new field of any index
+ * shortages/KIND/SHARD  {@link Shortages}
  * </pre>
  */
 public final class Mappings {
     public static final String INDEXES = "indexes/";
+    static final String TURN = "fields-turn";
+    static final String WIDENED = ".";
 
     private final Map<String, Mapping> decoded = new ConcurrentHashMap<>();
     private final Map<String, Integer> dropped = new ConcurrentHashMap<>();
@@ -43,12 +45,36 @@ public final class Mappings {
         }
         Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
         String prefix = fieldPrefix(index);
-        storedFields(state, index)
-                .forEach((key, stored) -> fields.computeIfAbsent(
-                        key.substring(prefix.length()), path -> Wire.decode(stored.bytes(), Field.class)));
+        long knownVersion = known == null ? 0 : known.version();
+        storedFields(state, index).forEach((key, stored) -> {
+            if (stored.version() <= knownVersion) {
+                return;
+            }
+            if (key.endsWith(WIDENED)) {
+                fields.put(key.substring(prefix.length(), key.length() - WIDENED.length()), Field.DYNAMIC_DOUBLE);
+            } else {
+                fields.put(key.substring(prefix.length()), StoredField.decode(stored.bytes()));
+            }
+        });
         Mapping mapping = new Mapping(index, guard.version(), Collections.unmodifiableMap(fields));
         decoded.put(index, mapping);
         return mapping;
+    }
+
+    /** Whether a scope had an index at an earlier version of the metadata. */
+    public static boolean existed(ClusterState state, String scope, long version) {
+        Stored header = state.values().get(INDEXES + scope);
+        return header != null && IndexHeader.createdAt(header) <= version;
+    }
+
+    /** A mapping of this state, without the fields that came after an earlier version. */
+    public static Mapping asOf(ClusterState state, Mapping mapping, long version) {
+        if (mapping.version() <= version) {
+            return mapping;
+        }
+        Map<String, Field> fields = new HashMap<>(mapping.fields());
+        fields.keySet().removeIf(path -> state.versionOf(fieldPrefix(mapping.index()) + path) > version);
+        return new Mapping(mapping.index(), mapping.version(), fields);
     }
 
     /** Tells of a drop in the log, which a replica may read before it hears from the metadata. */
@@ -88,28 +114,25 @@ public final class Mappings {
 
     /**
      * A command that creates an index if it is absent, and adds those of the fields that are new and still possible.
-     * It conflicts if the mapping has changed since {@code state}.
+     * It conflicts if the mapping has changed since {@code state}. Fails if the cluster has no room for it.
      *
      * @param wanted in order of need, each object before its fields
      */
     public Command.Put extend(ClusterState state, String index, Map<String, Field> wanted) {
         Mapping known = find(state, index);
-        Map<String, Long> expected = new TreeMap<>();
-        Map<String, byte[]> writes = new TreeMap<>();
-        expected.put(INDEXES + index, known == null ? 0 : known.version());
-        writes.put(INDEXES + index, new byte[0]);
-        if (known == null) {
-            Names.register(state, index, expected, writes);
+        Growth growth = new Growth(state);
+        if (known == null && growth.before().lacks(Shortages.Kind.INDEXES)) {
+            throw Failure.invalid(Shortages.Kind.INDEXES.reason());
         }
-        Map<String, Field> fields = known == null ? new HashMap<>() : new HashMap<>(known.fields());
-        wanted.forEach((path, field) -> {
-            Field parent = fields.get(Mapping.parentOf(path));
-            boolean fits = path.indexOf('.') < 0 || (parent != null && parent.type() == FieldType.OBJECT);
-            if (fits && fields.size() < Mapping.MAX_FIELDS && fields.putIfAbsent(path, field) == null) {
-                writes.put(fieldPrefix(index) + path, Wire.encode(field));
-            }
-        });
-        return new Command.Put(expected, writes, List.of());
+        if (known != null && known.version() > state.version()) {
+            throw Failure.retryable("the mapping of [" + known.name() + "] has changed");
+        }
+        wanted.forEach((known == null ? growth.create(index) : growth.extend(known))::add);
+        if (growth.after().fields()
+                > Math.max(Capacity.MAX_FIELDS, growth.before().fields())) {
+            throw Failure.invalid(Shortages.Kind.FIELDS.reason());
+        }
+        return growth.command();
     }
 
     public static Map<String, Stored> storedFields(ClusterState state, String index) {
@@ -117,7 +140,7 @@ public final class Mappings {
         return state.values().subMap(fieldPrefix(index), "fields/" + index + "0");
     }
 
-    private static String fieldPrefix(String index) {
+    static String fieldPrefix(String index) {
         return "fields/" + index + "/";
     }
 }

@@ -64,11 +64,11 @@ public final class Values {
         return parts.matches() && parts.group(2) != null && calendarMillis(parts, false) != null;
     }
 
-    /** An exact number, of a size that keeps arithmetic on it cheap. */
+    /** An exact number, of a size that keeps arithmetic on it cheap. Space around it is ignored. */
     public static BigDecimal decimal(String path, String text) {
         try {
             if (text.length() <= MAX_DIGITS) {
-                BigDecimal value = new BigDecimal(text);
+                BigDecimal value = new BigDecimal(text.trim());
                 if (value.scale() >= -MAX_DIGITS && value.scale() <= MAX_DIGITS) {
                     return value;
                 }
@@ -87,7 +87,7 @@ public final class Values {
         return value.longValue();
     }
 
-    private static long ordered(String path, FieldType type, String text, double value) {
+    static long ordered(String path, FieldType type, String text, double value) {
         if (!Double.isFinite(value)) {
             throw misfit(path, type.label(), text);
         }
@@ -141,7 +141,7 @@ public final class Values {
         return parts.group(group) == null ? otherwise : Integer.parseInt(parts.group(group));
     }
 
-    private static Failure misfit(String path, String expected, String text) {
+    static Failure misfit(String path, String expected, String text) {
         String shown = text.length() > 60 ? text.substring(0, 60) + "..." : text;
         return Failure.invalid("[" + path + "] needs a " + expected + ", not [" + shown + "]");
     }

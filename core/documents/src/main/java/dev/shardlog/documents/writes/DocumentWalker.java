@@ -2,8 +2,10 @@ package dev.shardlog.documents.writes;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,24 +29,41 @@ public final class DocumentWalker {
     }
 
     private static final int MAX_TERM_BYTES = 32_766;
+
+    /** Stands for the rules of a document that some rules have accepted already. */
+    private static final int APPLIED = 0;
+
     private static final Sink DISCARD = new Sink() {};
 
     private final Mapping mapping;
     private final Sink sink;
+    private final int rules;
     private final Map<String, Field> missing = new LinkedHashMap<>();
+    private int newFields;
 
-    private DocumentWalker(Mapping mapping, Sink sink) {
+    private DocumentWalker(Mapping mapping, Sink sink, int rules) {
+        this.rules = rules;
         this.mapping = mapping;
         this.sink = sink;
     }
 
-    /** Returns the fields that the mapping lacks, with the types that dynamic mapping proposes. */
-    public static Map<String, Field> check(Mapping mapping, byte[] document) {
-        return walk(mapping, document, DISCARD);
+    /**
+     * Returns the fields that the mapping lacks or has to widen, each object before its members. The document fits a
+     * mapping that has them with these types.
+     *
+     * @param rules those of the document's {@link LogRecord}
+     */
+    static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
+        JsonObject.checkBytes(document);
+        return walk(new DocumentWalker(mapping, DISCARD, rules), document);
     }
 
+    /** Gives a sink the values of a document that has been applied, and returns what the mapping lacks: nothing. */
     public static Map<String, Field> walk(Mapping mapping, byte[] document, Sink sink) {
-        DocumentWalker walker = new DocumentWalker(mapping, sink);
+        return walk(new DocumentWalker(mapping, sink, APPLIED), document);
+    }
+
+    private static Map<String, Field> walk(DocumentWalker walker, byte[] document) {
         try (JsonParser parser = JsonObject.enter(document)) {
             walker.members("", parser);
             JsonObject.leave(parser);
@@ -74,21 +93,42 @@ public final class DocumentWalker {
             }
             default -> {
                 Field field = mapping.fields().get(path);
+                if (rules > LogRecord.FIRST_RULES
+                        && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)
+                        && (field == null || !field.type().isNumeric())) {
+                    // No type takes a decimal beyond a double, or it would make its field text.
+                    var _ = Values.number(path, FieldType.DOUBLE, parser.getString());
+                }
                 if (field != null) {
                     scalar(path, field, parser);
-                } else if (!missing.containsKey(path)) {
-                    propose(path, guess(parser));
+                } else {
+                    unmapped(path, parser);
                 }
             }
         }
     }
 
-    private void expectObject(String path) {
-        Field field = mapping.fields().get(path);
+    /** Another replica's mapping may have any type here, so values that share no other type make the field text. */
+    private void unmapped(String path, JsonParser parser) {
+        Field field = missing.get(path);
         if (field == null) {
-            if (!missing.containsKey(path)) {
-                propose(path, Field.of(FieldType.OBJECT));
+            field = guess(parser);
+            propose(path, field);
+        }
+        try {
+            scalar(path, field, parser);
+        } catch (Failure misfit) {
+            if (field.type() == FieldType.OBJECT) {
+                throw misfit;
             }
+            missing.put(path, Field.DYNAMIC_TEXT);
+        }
+    }
+
+    private void expectObject(String path) {
+        Field field = mapping.fields().getOrDefault(path, missing.get(path));
+        if (field == null) {
+            propose(path, Field.of(FieldType.OBJECT));
         } else if (field.type() != FieldType.OBJECT) {
             throw Failure.invalid("[" + path + "] needs a " + field.type().label() + ", not an object");
         }
@@ -101,15 +141,15 @@ public final class DocumentWalker {
         }
         missing.put(path, field);
         // This sum never falls as the mapping grows.
-        if (mapping.fields().size() + missing.size() > Mapping.MAX_FIELDS) {
+        if (mapping.fields().size() + ++newFields > Mapping.MAX_FIELDS) {
             throw Failure.invalid("the index would have more than " + Mapping.MAX_FIELDS + " fields");
         }
     }
 
     private static Field guess(JsonParser parser) {
         return switch (parser.currentToken()) {
-            case VALUE_NUMBER_INT -> Field.of(FieldType.LONG);
-            case VALUE_NUMBER_FLOAT -> Field.of(FieldType.FLOAT);
+            case VALUE_NUMBER_INT -> Field.DYNAMIC_LONG;
+            case VALUE_NUMBER_FLOAT -> Field.DYNAMIC_DOUBLE;
             case VALUE_TRUE, VALUE_FALSE -> Field.of(FieldType.BOOLEAN);
             default -> Values.looksLikeDate(parser.getString()) ? Field.of(FieldType.DATE) : Field.DYNAMIC_TEXT;
         };
@@ -132,11 +172,29 @@ public final class DocumentWalker {
             case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> {
                 String text = parser.getString();
                 if (!text.isEmpty()) {
-                    sink.number(path, field, Values.number(path, field.type(), text));
+                    number(path, field, text);
                 }
             }
         }
         field.fields().forEach((name, other) -> scalar(path + "." + name, other, parser));
+    }
+
+    private void number(String path, Field field, String text) {
+        if (rules == LogRecord.FIRST_RULES && text.trim().length() < text.length()) {
+            throw Failure.invalid("[" + path + "] needs a " + field.type().label() + " with no space around it");
+        }
+        if (!field.dynamicNumber()) {
+            sink.number(path, field, Values.number(path, field.type(), text));
+            return;
+        }
+        DynamicNumber number = DynamicNumber.of(path, text);
+        if (field.type() == FieldType.DOUBLE) {
+            // Most such fields then have one column, which sorts faster than two.
+            number = number.asReal();
+        } else if (!number.whole()) {
+            missing.put(path, Field.DYNAMIC_DOUBLE);
+        }
+        sink.number(number.whole() ? path : Field.realsOf(path), field, number.indexed());
     }
 
     private void keyword(String path, Field field, String term) {

@@ -19,5 +19,8 @@ public interface Documents {
     void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed);
 
     /** Removes a shard's documents of one scope: {@link #EVERYTHING}, or the {@link Notes} that expire before a time. */
-    void purge(int shard, String scope, long beforeMicros);
+    void purge(int shard, String scope, long beforeMicros) throws IOException;
+
+    /** Whether a shard has as many documents as it may. The answer must depend on the shard's log alone. */
+    boolean isFull(int shard);
 }

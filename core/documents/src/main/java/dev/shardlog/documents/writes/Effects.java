@@ -3,75 +3,72 @@ package dev.shardlog.documents.writes;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.protocol.Limits;
+import dev.shardlog.documents.mapping.Shortages;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 
 /**
- * Decides what each write of a partition does. The decision rests only on the shard's earlier writes and on what the
- * metadata has settled for good, so every replica makes the same one. It belongs to the apply lane.
+ * Decides what writes do, given one state of the metadata. A decision rests only on the shard's earlier writes and on what
+ * the metadata has settled for good, so every replica makes the same one, whichever state it has. A write that the state
+ * cannot decide waits.
+ *
+ * <p>Only an exception from a step of {@link Verdicts#ofRecord} rejects a write. Any other passes to the caller, with the write
+ * undecided.
  */
 public final class Effects {
-    private static final Logger LOG = LoggerFactory.getLogger(Effects.class);
+    private static final Outcome NO_DOCUMENT =
+            Outcome.refused(Outcome.Kind.REJECTED, "there is no document with this id to change");
 
     private final Documents documents;
     private final Mappings mappings;
-    private Map<String, Map<String, Field>> wanted = new TreeMap<>();
+    private final ClusterState state;
+    private @Nullable Proposal proposal;
 
-    public Effects(Documents documents, Mappings mappings) {
+    public Effects(Documents documents, Mappings mappings, ClusterState state) {
         this.documents = documents;
         this.mappings = mappings;
+        this.state = state;
     }
 
-    /** By scope, the fields that writes have waited for since the last call. */
-    public Map<String, Map<String, Field>> takeWanted() {
-        Map<String, Map<String, Field>> taken = wanted;
-        wanted = new TreeMap<>();
-        return taken;
+    /** The command that waiting writes need, if {@link ShardEffects#plan} has found any. */
+    public Command.@Nullable Put proposal() {
+        return proposal == null ? null : proposal.command();
     }
 
-    /** Null, with nothing changed, if the write has to wait for the metadata. */
-    public @Nullable Outcome apply(ClusterState state, int shard, Notes notes, LogRecord record) throws IOException {
-        notes.advance(record.timestamp());
-        Conditions conditions = null;
-        Outcome outcome;
-        try {
-            conditions = Conditions.of(record.write());
-            outcome = decide(state, new Turn(shard, notes, record, conditions));
-        } catch (Failure refused) {
-            outcome = Outcome.refused(Outcome.Kind.REJECTED, refused.getMessage());
-        } catch (JacksonException malformed) {
-            outcome = Outcome.refused(Outcome.Kind.REJECTED, malformed.getOriginalMessage());
-        }
-        if (outcome != null && conditions != null && conditions.has(Conditions.KEYED)) {
-            notes.rememberOutcome(record, outcome);
-        }
-        return outcome;
+    public ShardEffects of(Notes notes) {
+        return new ShardEffects(notes);
     }
 
     /** One write, in its place. */
-    private record Turn(
-            int shard,
-            Notes notes,
-            LogRecord record,
-            @Nullable Conditions conditions) {
+    private record Turn(LogRecord record, @Nullable Conditions conditions) {
+        static Turn of(LogRecord record) {
+            return Verdicts.ofRecord(() -> new Turn(record, Conditions.of(record.write())));
+        }
+
+        Write write() {
+            return record.write();
+        }
+
         boolean has(int flag) {
             return conditions != null && conditions.has(flag);
+        }
+
+        boolean givesWholeDocument(@Nullable Document old) {
+            return write().op() == Op.UPSERT || (old == null && has(Conditions.OR_CREATE));
         }
 
         Outcome outcome(Outcome.Kind kind, long version, long seqNo, byte[] source) {
@@ -81,131 +78,229 @@ public final class Effects {
         }
     }
 
-    private @Nullable Outcome decide(ClusterState state, Turn turn) throws IOException {
-        Write write = turn.record().write();
-        if (!write.op().isForDocument()) {
-            if (write.op() == Op.DROP) {
-                int generation = Drops.generationOf(write);
-                turn.notes().drop(write.index(), generation);
-                mappings.noteDrop(write.index(), generation);
-            }
-            return Outcome.ACCEPTED;
-        }
-        String scope = turn.notes().scopeOf(write.index());
-        Mapping mapping = mappings.find(state, scope);
-        if (mapping != null) {
-            return change(mapping, turn);
-        }
-        String never = Names.whyNeverCreated(state, scope);
-        if (never != null) {
-            return Outcome.refused(Outcome.Kind.NO_INDEX, never);
-        }
-        // Even a delete waits for the index, which another replica may know of already.
-        want(scope, Map.of());
-        lookAhead(state, turn.notes(), write);
-        return null;
-    }
+    /** The writes of one shard. */
+    public final class ShardEffects {
+        private final Notes notes;
+        private final Shortages ofIndexes;
+        private final Shortages ofFields;
+        private final Map<String, Mapping> pastMappings = new HashMap<>();
+        /** What the write that waits has to fit, if it got that far. */
+        private byte @Nullable [] unmapped;
 
-    private @Nullable Outcome change(Mapping mapping, Turn turn) throws IOException {
-        Write write = turn.record().write();
-        Conditions conditions = turn.conditions();
-        long position = turn.record().position();
-        Document old = documents.find(mapping.index(), write.id());
-        boolean replaces = write.op() == Op.UPSERT || (old == null && turn.has(Conditions.OR_CREATE));
-        if (old == null && !replaces && (write.op() != Op.DELETE || conditions == null)) {
-            return turn.outcome(Outcome.Kind.NOT_FOUND, 0, position, Outcome.NO_DETAIL);
+        private ShardEffects(Notes notes) {
+            this.notes = notes;
+            this.ofIndexes = Shortages.of(state, Shortages.Kind.INDEXES, notes.shard());
+            this.ofFields = Shortages.of(state, Shortages.Kind.FIELDS, notes.shard());
         }
-        if (replaces && !isMapped(mapping, write.doc())) {
-            return null;
+
+        /** Null, with nothing changed, if the write has to wait for the metadata. */
+        public @Nullable Outcome apply(LogRecord record) throws IOException {
+            notes.advance(record.timestamp());
+            Turn turn;
+            try {
+                turn = Turn.of(record);
+            } catch (Failure malformed) {
+                return noted(new Turn(record, null), record.write().index(), rejected(malformed));
+            }
+            String scope = notes.scopeOf(record.write().index());
+            String flaw = Flaws.of(record.write(), scope != null);
+            if (scope == null || flaw != null) {
+                return noted(
+                        turn, record.write().index(), Outcome.refused(Outcome.Kind.REJECTED, String.valueOf(flaw)));
+            }
+            Outcome outcome = decide(turn, scope);
+            return outcome == null ? null : noted(turn, scope, outcome);
         }
-        long before = old != null
-                ? old.version()
-                : conditions == null
-                        ? -1
-                        : turn.notes()
-                                .deletedVersion(
-                                        mapping.index(),
-                                        write.id(),
-                                        turn.record().timestamp());
-        String conflict = conditions == null ? null : conditions.conflict(old, before);
-        if (conflict != null) {
-            return Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);
+
+        /** A write with conditions has a sender who hears its outcome. Any other was acknowledged. */
+        private Outcome noted(Turn turn, String scope, Outcome outcome) throws IOException {
+            if (turn.has(Conditions.KEYED)) {
+                notes.rememberOutcome(turn.record(), outcome);
+            }
+            if (turn.conditions() == null
+                    && outcome.isRefusal()
+                    && turn.write().op().isForDocument()) {
+                notes.rejections()
+                        .add(turn.record().position(), scope, turn.write().id(), outcome.reason());
+            }
+            return outcome;
         }
-        long version = conditions != null && conditions.isExternal() ? conditions.number() : Math.max(before, 0) + 1;
-        if (write.op() == Op.DELETE) {
-            return delete(mapping, turn, old != null, version);
+
+        private @Nullable Outcome decide(Turn turn, String scope) throws IOException {
+            Write write = turn.write();
+            if (!write.op().isForDocument()) {
+                if (write.op() == Op.DROP) {
+                    int generation = Drops.generationOf(write);
+                    notes.drop(write.index(), generation);
+                    mappings.noteDrop(write.index(), generation);
+                }
+                return Outcome.ACCEPTED;
+            }
+            long asOf = ofIndexes.asOf(turn.record().position());
+            if (asOf != Shortages.NONE && !Mappings.existed(state, scope, asOf)) {
+                return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.INDEXES.reason());
+            }
+            Mapping mapping = mappings.find(state, scope);
+            if (mapping != null) {
+                // A later mapping may have fields that a later shortage keeps from this write.
+                return mapping.version() > state.version() ? null : change(mapping, turn);
+            }
+            // Even a delete waits for the index, which another replica may know of already.
+            String never = Names.whyNeverCreated(state, scope);
+            return never == null ? null : Outcome.refused(Outcome.Kind.NO_INDEX, never);
         }
-        byte[] source = write.doc();
-        if (!replaces) {
-            JsonObject present = new JsonObject(requireNonNull(old).source());
-            byte[] values = write.op() == Op.ADD ? present.sums(JsonObject.checked(write.doc())) : write.doc();
-            // Only the new values are checked, since a mapping judges each value by itself.
-            if (!isMapped(mapping, values)) {
+
+        private @Nullable Outcome change(Mapping mapping, Turn turn) throws IOException {
+            Write write = turn.write();
+            Conditions conditions = turn.conditions();
+            long position = turn.record().position();
+            Document old = documents.find(mapping.index(), write.id());
+            boolean whole = turn.givesWholeDocument(old);
+            if (old == null && !whole && (write.op() != Op.DELETE || conditions == null)) {
+                return conditions == null && write.op() != Op.DELETE
+                        ? NO_DOCUMENT
+                        : turn.outcome(Outcome.Kind.NOT_FOUND, 0, position, Outcome.NO_DETAIL);
+            }
+            long before = versionBefore(mapping.index(), turn, old);
+            String conflict = conditions == null ? null : conditions.conflict(old, before);
+            Outcome conflicted = conflict == null
+                    ? null
+                    : Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);
+            // The first rules mapped a whole document before they looked at its conditions.
+            if (conflicted != null && !(whole && turn.record().rules() == LogRecord.FIRST_RULES)) {
+                return conflicted;
+            }
+            long version =
+                    conditions != null && conditions.isExternal() ? conditions.number() : Math.max(before, 0) + 1;
+            if (write.op() == Op.DELETE && !whole) {
+                return delete(mapping, turn, old != null, version);
+            }
+            if (old == null && turn.record().rules() > LogRecord.FIRST_RULES && documents.isFull(notes.shard())) {
+                return Outcome.refused(
+                        Outcome.Kind.REJECTED, "shard " + notes.shard() + " holds as many documents as it can");
+            }
+            long asOf = ofFields.asOf(position);
+            Mapping usable = asOf == Shortages.NONE
+                    ? mapping
+                    : pastMappings.computeIfAbsent(
+                            asOf + "/" + mapping.index(), key -> Mappings.asOf(state, mapping, asOf));
+            Edit edit;
+            try {
+                edit = Verdicts.ofRecord(() -> Edit.of(usable, turn.record(), conditions, whole ? null : old));
+            } catch (Failure refused) {
+                return rejected(refused);
+            }
+            if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
+                return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.FIELDS.reason());
+            }
+            if (!edit.missing().isEmpty()) {
+                unmapped = edit.checked();
                 return null;
             }
-            JsonObject patch = new JsonObject(values);
-            if (turn.has(Conditions.SKIP_NOOP) && present.holds(patch)) {
-                return turn.outcome(Outcome.Kind.NOOP, old.version(), old.seqNo(), old.source());
+            return conflicted != null ? conflicted : put(mapping, turn, old, version, edit.source());
+        }
+
+        private long versionBefore(String scope, Turn turn, @Nullable Document old) throws IOException {
+            if (old != null) {
+                return old.version();
             }
-            source = present.merge(patch);
+            return turn.conditions() == null
+                    ? -1
+                    : notes.deletedVersion(
+                            scope, turn.write().id(), turn.record().timestamp());
         }
-        if (source.length > Limits.DOCUMENT_BYTES) {
-            throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");
-        }
-        documents.put(
-                turn.shard(), mapping, write.id(), new Document(write.id(), version, position, source), old != null);
-        return turn.outcome(old == null ? Outcome.Kind.CREATED : Outcome.Kind.UPDATED, version, position, source);
-    }
 
-    /** With conditions, even an absent document's deletion is remembered, so that an older version cannot follow it. */
-    private Outcome delete(Mapping mapping, Turn turn, boolean exists, long version) {
-        LogRecord record = turn.record();
-        if (exists) {
-            documents.put(turn.shard(), mapping, record.write().id(), null, true);
-        }
-        if (turn.conditions() != null) {
-            turn.notes().rememberDeletion(mapping.index(), record.write().id(), version, record.timestamp());
-        }
-        return turn.outcome(
-                exists ? Outcome.Kind.DELETED : Outcome.Kind.NOT_FOUND, version, record.position(), Outcome.NO_DETAIL);
-    }
-
-    private boolean isMapped(Mapping mapping, byte[] json) {
-        Map<String, Field> missing = DocumentWalker.check(mapping, json);
-        if (!missing.isEmpty()) {
-            want(mapping.index(), missing);
-        }
-        return missing.isEmpty();
-    }
-
-    /** Gathers the fields of the writes after one that waits, so that one commit serves many documents. */
-    public void lookAhead(ClusterState state, Notes notes, List<LogRecord> later) throws IOException {
-        for (LogRecord record : later) {
-            if (record.write().op() == Op.DROP) {
-                return;
+        private Outcome put(
+                Mapping mapping, Turn turn, @Nullable Document old, long version, byte @Nullable [] source) {
+            if (source == null) {
+                Document same = requireNonNull(old);
+                return turn.outcome(Outcome.Kind.NOOP, same.version(), same.seqNo(), same.source());
             }
-            lookAhead(state, notes, record.write());
+            String id = turn.write().id();
+            long position = turn.record().position();
+            documents.put(notes.shard(), mapping, id, new Document(id, version, position, source), old != null);
+            return turn.outcome(old == null ? Outcome.Kind.CREATED : Outcome.Kind.UPDATED, version, position, source);
         }
-    }
 
-    private void lookAhead(ClusterState state, Notes notes, Write write) throws IOException {
-        try {
-            Conditions conditions = Conditions.of(write);
-            String scope = notes.scopeOf(write.index());
-            boolean whole = write.op() == Op.UPSERT || (conditions != null && conditions.has(Conditions.OR_CREATE));
-            if (whole && wanted.containsKey(scope)) {
+        /** With conditions, even an absent document's deletion is remembered, so that an older version cannot follow it. */
+        private Outcome delete(Mapping mapping, Turn turn, boolean exists, long version) {
+            LogRecord record = turn.record();
+            if (exists) {
+                documents.put(notes.shard(), mapping, record.write().id(), null, true);
+            }
+            if (turn.conditions() != null) {
+                notes.rememberDeletion(mapping.index(), record.write().id(), version, record.timestamp());
+            }
+            return turn.outcome(
+                    exists ? Outcome.Kind.DELETED : Outcome.Kind.NOT_FOUND,
+                    version,
+                    record.position(),
+                    Outcome.NO_DETAIL);
+        }
+
+        /**
+         * Gathers what the first of these records waits for, and what the others are sure to need, so that one commit
+         * serves many writes.
+         */
+        public void plan(List<LogRecord> records) throws IOException {
+            Proposal all = proposal != null ? proposal : new Proposal(state);
+            proposal = all;
+            Set<Shortages.Kind> lacking = EnumSet.noneOf(Shortages.Kind.class);
+            Set<String> touched = new HashSet<>();
+            long from = records.getFirst().position();
+            for (LogRecord record : records) {
+                Write write = record.write();
+                if (write.op() == Op.DROP || all.isLarge()) {
+                    break;
+                }
+                String scope = notes.scopeOf(write.index());
+                if (scope == null || !write.op().isForDocument() || Flaws.of(write, true) != null) {
+                    continue;
+                }
                 Mapping mapping = mappings.find(state, scope);
-                isMapped(mapping == null ? new Mapping(scope, 0, Map.of()) : mapping, write.doc());
+                if (mapping != null && mapping.version() > state.version()) {
+                    break;
+                }
+                boolean first = touched.add(scope + "/" + write.id());
+                if (mapping == null && ofIndexes.asOf(record.position()) != Shortages.NONE) {
+                    continue;
+                }
+                byte[] json = record.position() == from && unmapped != null
+                        ? unmapped
+                        : ofFields.asOf(record.position()) == Shortages.NONE && isSureToCreate(scope, record, first)
+                                ? write.doc()
+                                : null;
+                Shortages.Kind kind = all.want(scope, mapping, json, record.rules());
+                if (kind != null && record.position() == from) {
+                    lacking.add(kind);
+                }
             }
-        } catch (Failure | JacksonException refused) {
-            LOG.debug("a write will fail when its turn comes", refused);
+            lacking.forEach(kind ->
+                    all.refuse(kind, notes.shard(), from, records.getLast().position() + 1));
+        }
+
+        /** Whether only the mapping can keep a later write from storing its whole document. */
+        private boolean isSureToCreate(String scope, LogRecord record, boolean firstOfItsId) throws IOException {
+            Turn turn;
+            try {
+                turn = Turn.of(record);
+            } catch (Failure malformed) {
+                return false;
+            }
+            Conditions conditions = turn.conditions();
+            if (conditions == null
+                    || (conditions.check() == Conditions.Check.NONE
+                            && turn.write().op() == Op.UPSERT)) {
+                return turn.write().op() == Op.UPSERT;
+            }
+            Document old = documents.find(scope, turn.write().id());
+            return firstOfItsId
+                    && turn.givesWholeDocument(old)
+                    && conditions.conflict(old, versionBefore(scope, turn, old)) == null;
         }
     }
 
-    private void want(String scope, Map<String, Field> fields) {
-        Map<String, Field> all = wanted.computeIfAbsent(scope, unknown -> new LinkedHashMap<>());
-        if (all.size() < Mapping.MAX_FIELDS) {
-            fields.forEach(all::putIfAbsent);
-        }
+    private static Outcome rejected(Failure refused) {
+        return Outcome.refused(Outcome.Kind.REJECTED, refused.getMessage());
     }
 }

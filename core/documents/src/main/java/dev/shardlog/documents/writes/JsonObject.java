@@ -12,27 +12,19 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.io.NumberInput;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A JSON object as spans of its bytes. Changing it copies the other members as they are, so numbers keep their digits
  * and long strings are never decoded.
  */
-public final class JsonObject {
+final class JsonObject {
     static final JsonFactory JSON = Codecs.strictJson(Limits.DOCUMENT_DEPTH);
-
-    private static final JsonMapper EXACT = Codecs.mapper()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .enable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
 
     private final byte[] bytes;
     private final Map<String, Span> members;
@@ -45,11 +37,22 @@ public final class JsonObject {
 
     /** Throws a {@link JacksonException} or a {@link Failure} unless the bytes are one object. */
     public static JsonObject checked(byte[] bytes) {
+        checkBytes(bytes);
         try (JsonParser parser = enter(bytes)) {
             parser.skipChildren();
             leave(parser);
         }
         return new JsonObject(bytes);
+    }
+
+    /**
+     * No UTF-8 has the byte 0xFF. The parser pads names with it, so it would take one that starts with it for a name that it
+     * has read before, and refuse it otherwise.
+     */
+    static void checkBytes(byte[] bytes) {
+        if (JsonSpans.hasFullByte(bytes)) {
+            throw Failure.invalid("a document must be UTF-8");
+        }
     }
 
     /** A parser that stands on the opening brace. */
@@ -65,6 +68,36 @@ public final class JsonObject {
         if (parser.nextToken() != null) {
             throw Failure.invalid("text follows the end of the document");
         }
+    }
+
+    /** Takes a member's name, and the bytes before its value and of its value. */
+    interface MemberReader {
+        void read(String name, byte[] key, byte[] value);
+    }
+
+    void forEach(MemberReader reader) {
+        members.forEach((name, span) ->
+                reader.read(name, Arrays.copyOfRange(bytes, span.start(), span.valueStart()), value(span)));
+    }
+
+    /** Whether a dotted name, here or in the patch, could make {@link #merge} give one value two keys. */
+    boolean needsPaths(JsonObject patch) {
+        for (Map.Entry<String, Span> member : patch.members.entrySet()) {
+            if (member.getKey().contains(".")) {
+                return true;
+            }
+            if (member.getValue().kind() == JsonToken.START_OBJECT) {
+                Span old = members.get(member.getKey());
+                if (members.keySet().stream().anyMatch(name -> name.contains("."))
+                        || (old != null
+                                && old.kind() == JsonToken.START_OBJECT
+                                && new JsonObject(value(old))
+                                        .needsPaths(new JsonObject(patch.value(member.getValue()))))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** This object with the patch's members in it. Where both have an object, those are merged in turn. */
@@ -104,23 +137,12 @@ public final class JsonObject {
         if (Arrays.equals(bytes, old.valueStart(), old.end(), patch.bytes, change.valueStart(), change.end())) {
             return true;
         }
+        if (old.kind() == JsonToken.START_OBJECT && change.kind() == JsonToken.START_OBJECT) {
+            return new JsonObject(value(old)).holds(new JsonObject(patch.value(change)));
+        }
         return old.kind() == change.kind()
-                && switch (old.kind()) {
-                    case START_OBJECT -> new JsonObject(value(old)).holds(new JsonObject(patch.value(change)));
-                    // Two decimals whose nearest doubles differ are not equal, and need no exact reading.
-                    case VALUE_NUMBER_FLOAT ->
-                        nearestDouble(old) == patch.nearestDouble(change) && isEqual(old, patch, change);
-                    case START_ARRAY, VALUE_STRING -> isEqual(old, patch, change);
-                    default -> false;
-                };
-    }
-
-    private boolean isEqual(Span old, JsonObject patch, Span change) {
-        return EXACT.readTree(value(old)).equals(EXACT.readTree(patch.value(change)));
-    }
-
-    private double nearestDouble(Span number) {
-        return NumberInput.parseDouble(new String(value(number), UTF_8), true);
+                && old.kind() != JsonToken.VALUE_NUMBER_INT
+                && JsonValues.areEqual(value(old), patch.value(change));
     }
 
     /** The patch that adds these amounts to this object's numbers, exactly. Absent and null count as 0. */
@@ -129,30 +151,40 @@ public final class JsonObject {
         out.write('{');
         amounts.members.forEach((name, amount) -> {
             Span old = members.get(name);
-            if (old != null && old.kind() == JsonToken.VALUE_NULL) {
-                old = null;
-            }
-            BigDecimal sum = amounts.number(name, amount).add(old == null ? BigDecimal.ZERO : number(name, old));
-            boolean whole = amount.kind() == JsonToken.VALUE_NUMBER_INT
-                    && (old == null || old.kind() == JsonToken.VALUE_NUMBER_INT);
-            if (whole && sum.toBigInteger().bitLength() >= Long.SIZE) {
-                throw Failure.invalid("adding to [" + name + "] overflows 64 bits");
-            }
+            byte[] sum = sum(name, old == null ? null : value(old), amounts.value(amount));
             if (out.size() > 1) {
                 out.write(',');
             }
             out.write(amounts.bytes, amount.start(), amount.valueStart() - amount.start());
-            out.writeBytes(sum.toString().getBytes(UTF_8));
+            out.writeBytes(sum);
         });
         out.write('}');
         return out.toByteArray();
     }
 
-    private BigDecimal number(String name, Span span) {
-        if (!span.kind().isNumeric()) {
+    /** The exact sum of two values, as JSON. */
+    static byte[] sum(String name, byte @Nullable [] old, byte[] amount) {
+        String before = old == null || old[0] == 'n' ? "0" : numberIn(name, old);
+        String change = numberIn(name, amount);
+        BigDecimal sum = Values.decimal(name, change).add(Values.decimal(name, before));
+        if (sum.scale() == 0
+                && sum.unscaledValue().bitLength() >= Long.SIZE
+                && isInteger(before)
+                && isInteger(change)) {
+            throw Failure.invalid("adding to [" + name + "] overflows 64 bits");
+        }
+        return sum.toString().getBytes(UTF_8);
+    }
+
+    private static String numberIn(String name, byte[] value) {
+        if (value[0] != '-' && (value[0] < '0' || value[0] > '9')) {
             throw Failure.invalid("[" + name + "] is not a number");
         }
-        return Values.decimal(name, new String(value(span), UTF_8));
+        return new String(value, UTF_8);
+    }
+
+    private static boolean isInteger(String number) {
+        return number.chars().allMatch(digit -> digit == '-' || Character.isDigit(digit));
     }
 
     private byte[] value(Span span) {

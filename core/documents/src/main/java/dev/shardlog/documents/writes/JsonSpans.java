@@ -111,6 +111,18 @@ final class JsonSpans {
         }
     }
 
+    /** Whether any byte is 0xFF. */
+    static boolean hasFullByte(byte[] bytes) {
+        int at = 0;
+        while (at + Long.BYTES <= bytes.length && !hasZeroByte(~Bytes.getLong(bytes, at))) {
+            at += Long.BYTES;
+        }
+        while (at < bytes.length && bytes[at] != (byte) 0xFF) {
+            at++;
+        }
+        return at < bytes.length;
+    }
+
     /** Whether none of eight bytes is a quote or a backslash. */
     private static boolean isPlain(long eight) {
         return !hasZeroByte(eight ^ (ONES * '"')) && !hasZeroByte(eight ^ (ONES * '\\'));

@@ -9,6 +9,7 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.WriteRules;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard remembers besides its documents. Each note is a document of a hidden index, so it is committed,
@@ -25,6 +27,7 @@ import java.util.concurrent.TimeUnit;
  * generation/SHARD/NAME    its version is the generation of {@link Names} that writes to the name belong to
  * deleted/SCOPE/ID         its version is that of a recent deletion
  * outcome/SHARD/POSITION   the outcome of a write whose request has an idempotency key
+ * rejected/SHARD/PAGE      a page of the {@link RejectionLog}
  * </pre>
  */
 public final class Notes {
@@ -50,6 +53,7 @@ public final class Notes {
     private long deletionsUntilMicros;
 
     private long sweptMicros;
+    private @Nullable RejectionLog rejections;
 
     public Notes(Documents documents, int shard, long position) {
         this.documents = documents;
@@ -57,8 +61,26 @@ public final class Notes {
         this.deletionsUntilMicros = position == 0 ? 0 : UNKNOWN;
     }
 
+    int shard() {
+        return shard;
+    }
+
+    public RejectionLog rejections() throws IOException {
+        if (rejections == null) {
+            rejections = new RejectionLog(this);
+        }
+        return rejections;
+    }
+
+    /** Puts what is only in memory among the documents. Call before they are committed. */
+    public void save() {
+        if (rejections != null) {
+            rejections.save();
+        }
+    }
+
     /** Call before each write is applied. */
-    public void advance(long nowMicros) {
+    public void advance(long nowMicros) throws IOException {
         if (deletionsUntilMicros == UNKNOWN) {
             deletionsUntilMicros = nowMicros + DELETION_MICROS;
         }
@@ -68,12 +90,16 @@ public final class Notes {
         }
     }
 
-    /** The scope that a write to this name belongs to, at the shard's present position. */
-    public String scopeOf(String name) throws IOException {
+    /** The scope that a write to this name belongs to, at the shard's present position. Null if the name is invalid. */
+    public @Nullable String scopeOf(String name) throws IOException {
         String scope = scopes.get(name);
         if (scope == null) {
             // Writers log whatever name a binary client sends, which could be a scope's or this index's.
-            WriteRules.checkIndex(name);
+            try {
+                WriteRules.checkIndex(name);
+            } catch (Failure invalid) {
+                return null;
+            }
             scope = Names.scope(name, generationOf(name));
             if (scopes.size() == Names.MAX_NAMES) {
                 scopes.clear();
@@ -90,8 +116,9 @@ public final class Notes {
 
     /** Ends a generation of a name. A second drop of the same one changes nothing. */
     public void drop(String name, int generation) throws IOException {
-        String scope = scopeOf(name);
         if (generation == generationOf(name)) {
+            String scope = Names.scope(name, generation);
+            rejections().forget(scope);
             documents.purge(shard, scope, Documents.EVERYTHING);
             String id = "generation/" + shard + "/" + name;
             documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)), true);
@@ -119,13 +146,26 @@ public final class Notes {
     }
 
     public Outcome outcomeAt(long position) throws IOException {
-        Document note = documents.find(INDEX, "outcome/" + shard + "/" + position);
+        byte[] note = read("outcome/" + shard + "/" + position);
+        return note == null ? Outcome.FORGOTTEN : Outcome.decode(note).getFirst();
+    }
+
+    /** Stores a note that never expires, or removes it. */
+    void keep(String id, byte @Nullable [] content) {
+        if (content == null) {
+            documents.put(shard, MAPPING, id, null, true);
+        } else {
+            putUntil(id, 0, Long.MAX_VALUE, content);
+        }
+    }
+
+    byte @Nullable [] read(String id) throws IOException {
+        Document note = documents.find(INDEX, id);
         if (note == null) {
-            return Outcome.FORGOTTEN;
+            return null;
         }
         String source = new String(note.source(), UTF_8);
-        String base64 = source.substring(source.indexOf(":\"") + 2, source.length() - 2);
-        return Outcome.decode(Base64.getDecoder().decode(base64)).getFirst();
+        return Base64.getDecoder().decode(source.substring(source.indexOf(":\"") + 2, source.length() - 2));
     }
 
     /** The expiry is both the note's seq_no, to be read, and a field, to be swept by. */

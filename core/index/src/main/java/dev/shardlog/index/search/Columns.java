@@ -37,8 +37,10 @@ final class Columns {
         // The index may have gained the field, with another type, since the search was planned.
         this.terms =
                 requireNonNullElseGet(isTerms ? segment.getSortedSetDocValues(field) : null, DocValues::emptySortedSet);
-        this.numbers = requireNonNullElseGet(
-                isTerms ? null : segment.getSortedNumericDocValues(field), DocValues::emptySortedNumeric);
+        this.numbers = column.mixedIn().contains(index)
+                ? MixedNumbers.of(segment, field)
+                : requireNonNullElseGet(
+                        isTerms ? null : segment.getSortedNumericDocValues(field), DocValues::emptySortedNumeric);
         this.keys = isTerms ? known.of(segment, field, column, terms.getValueCount(), documents) : null;
     }
 

@@ -54,6 +54,9 @@ final class Sorts {
 
     private static SortField fieldOf(String index, SortOrder level, Budget budget) {
         String field = Schema.scoped(index, level.column().path());
+        if (level.column().mixedIn().contains(index)) {
+            return MixedNumbers.sortField(field, level);
+        }
         return switch (level.by()) {
             case SCORE -> new SortField(null, SortField.Type.SCORE, !level.descending());
             case ID -> new SortField(Schema.KEY, new ById(), level.descending());

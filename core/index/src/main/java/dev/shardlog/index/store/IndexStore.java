@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,10 @@ import org.jspecify.annotations.Nullable;
  * records their positions, so it is a state that the log can be replayed from.
  */
 public final class IndexStore {
+    /** The {@link #lineage} of files that were built from the start of the log, since 0.3.0. */
+    public static final String FROM_LOG = "log";
+
+    private static final String LINEAGE = "lineage";
     private static final String OWNER = "owner";
     private static final String POSITIONS = "positions";
     private static final int FORMAT = 1;
@@ -48,6 +53,8 @@ public final class IndexStore {
 
     private final CheckedFolder folder;
     private final String owner;
+    private final String lineage;
+    private final boolean inherited;
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
     private final KeyFilters filters = new KeyFilters();
     private final IndexWriter writer;
@@ -65,9 +72,12 @@ public final class IndexStore {
         this.folder = folder;
         this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
         this.owner = ownerOf(clusterId, partition);
-        this.positions = DirectoryReader.indexExists(folder)
-                ? positionsOf(SegmentInfos.readLatestCommit(folder))
-                : new long[partition.shards().size()];
+        SegmentInfos commit = DirectoryReader.indexExists(folder) ? SegmentInfos.readLatestCommit(folder) : null;
+        this.positions = commit == null ? new long[partition.shards().size()] : positionsOf(commit);
+        this.inherited = commit != null && !commit.getUserData().containsKey(LINEAGE);
+        this.lineage = commit == null
+                ? FROM_LOG
+                : commit.getUserData().getOrDefault(LINEAGE, HexFormat.of().formatHex(commit.getId()));
         // Updates empty most segments within seconds, so copying them early, or into compound files, is wasted.
         TieredMergePolicy policy = new TieredMergePolicy().setDeletesPctAllowed(45);
         policy.setNoCFSRatio(0);
@@ -76,7 +86,7 @@ public final class IndexStore {
                 new IndexWriterConfig()
                         .setCodec(new QuickCodec())
                         .setIndexDeletionPolicy(pins)
-                        .setMergePolicy(policy)
+                        .setMergePolicy(LiveFields.keptBy(policy))
                         .setMergeScheduler(merges)
                         .setMergedSegmentWarmer(filters::of)
                         .setMaxFullFlushMergeWaitMillis(0)
@@ -133,8 +143,38 @@ public final class IndexStore {
         return positions;
     }
 
+    /** {@link #FROM_LOG}, or the id of the commit of an earlier release that these files descend from. */
+    public String lineage() {
+        return lineage;
+    }
+
+    /** Whether an earlier release wrote the commit that was opened. */
+    public boolean isInherited() {
+        return inherited;
+    }
+
+    /** How many fields the writer remembers that no segment has any more. Only opening the files again frees those. */
+    public int forgottenFields() throws IOException {
+        IndexSearcher view = acquire();
+        try {
+            Set<String> used = new HashSet<>();
+            view.getIndexReader()
+                    .leaves()
+                    .forEach(leaf -> leaf.reader().getFieldInfos().forEach(field -> used.add(field.name)));
+            return writer.getFieldNames().size() - used.size();
+        } finally {
+            release(view);
+        }
+    }
+
     /** Indexes a batch, and makes it searchable. */
     public void write(RefreshBatch batch) throws IOException {
+        if (writer.getPendingNumDocs() + batch.changes().size() > IndexWriter.MAX_DOCS) {
+            writer.forceMergeDeletes();
+        }
+        if (writer.getPendingNumDocs() + batch.changes().size() > IndexWriter.MAX_DOCS) {
+            throw new IOException("Lucene holds no more documents");
+        }
         torn = true;
         writer.deleteDocuments(batch.changes().entrySet().stream()
                 .filter(entry -> entry.getValue().replaces())
@@ -166,7 +206,7 @@ public final class IndexStore {
             throw new IOException("the last batch was not written in full");
         }
         String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
-        writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text)).entrySet());
+        writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text, LINEAGE, lineage)).entrySet());
         writer.commit();
         return positions;
     }

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 public record RefreshBatch(Map<String, Change> changes, List<Purge> purges, long[] positions) {
     /** What {@link Documents#purge} removes. */
     public record Purge(int shard, String scope, long beforeMicros) {
-        Query query() {
+        public Query query() {
             BooleanQuery.Builder all = new BooleanQuery.Builder()
                     .add(new TermQuery(new Term(Schema.INDEX, scope)), BooleanClause.Occur.FILTER)
-                    .add(new TermQuery(new Term(Schema.SHARD, Integer.toString(shard))), BooleanClause.Occur.FILTER);
+                    .add(Schema.inShard(shard), BooleanClause.Occur.FILTER);
             if (beforeMicros != Documents.EVERYTHING) {
                 all.add(
                         LongPoint.newRangeQuery(Schema.scoped(scope, Notes.UNTIL), 0, beforeMicros - 1),

@@ -11,6 +11,9 @@ import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -40,6 +43,10 @@ public final class Schema {
 
     public static String indexOf(String scoped) {
         return scoped.substring(0, scoped.indexOf('/'));
+    }
+
+    public static Query inShard(int shard) {
+        return new TermQuery(new Term(SHARD, Integer.toString(shard)));
     }
 
     static byte[] encode(Document document) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -22,13 +23,17 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param type null if none of them has the field
  * @param floatIn the indexes that round its values to a {@code float}
+ * @param mixedIn the indexes whose longs, and doubles of a dynamic number, have to be read as one column of doubles
  */
-public record Column(String path, @Nullable FieldType type, List<String> floatIn) {
+public record Column(String path, @Nullable FieldType type, List<String> floatIn, List<String> mixedIn) {
+    private static final List<FieldType> WHOLE =
+            List.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE);
+    private static final List<FieldType> REAL = List.of(FieldType.DOUBLE, FieldType.FLOAT);
     private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
 
     Column(String path, @Nullable FieldType type) {
-        this(path, type, List.of());
+        this(path, type, List.of(), List.of());
     }
 
     static Column find(List<Mapping> mappings, String path) {
@@ -37,6 +42,10 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
         }
         FieldType common = null;
         List<String> floatIn = new ArrayList<>();
+        List<String> mixedIn = new ArrayList<>();
+        boolean dynamic = mappings.stream()
+                .map(mapping -> mapping.searchable(path))
+                .anyMatch(field -> field != null && field.dynamicNumber());
         for (Mapping mapping : mappings) {
             Field field = mapping.searchable(path);
             if (field == null || field.type() == FieldType.OBJECT) {
@@ -46,21 +55,25 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
                 throw Failure.invalid("cannot sort or aggregate by [" + path + "], which "
                         + (field.type() == FieldType.TEXT ? "is text; use a keyword field" : "has no doc values"));
             }
-            common = common == null || common == field.type() ? field.type() : widen(path, common, field.type());
+            common = common == null || common == field.type()
+                    ? field.type()
+                    : widen(path, common, field.type(), dynamic);
+            if (field.dynamicNumber() || WHOLE.contains(field.type())) {
+                mixedIn.add(mapping.index());
+            }
             if (field.type() == FieldType.FLOAT) {
                 floatIn.add(mapping.index());
             }
         }
-        return new Column(path, common, floatIn);
+        return new Column(path, common, floatIn, common == FieldType.DOUBLE ? mixedIn : List.of());
     }
 
-    private static FieldType widen(String path, FieldType one, FieldType other) {
-        List<FieldType> both = List.of(one, other);
-        if (List.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE)
-                .containsAll(both)) {
-            return FieldType.LONG;
+    /** @param dynamic whether some index has a dynamic number here, which is a long or a double by its values alone */
+    private static FieldType widen(String path, FieldType one, FieldType other, boolean dynamic) {
+        if (WHOLE.contains(one) && WHOLE.contains(other)) {
+            return one == FieldType.LONG || other == FieldType.LONG ? FieldType.LONG : FieldType.INTEGER;
         }
-        if (List.of(FieldType.DOUBLE, FieldType.FLOAT).containsAll(both)) {
+        if (Stream.of(one, other).allMatch(type -> REAL.contains(type) || (dynamic && WHOLE.contains(type)))) {
             return FieldType.DOUBLE;
         }
         throw Failure.invalid(

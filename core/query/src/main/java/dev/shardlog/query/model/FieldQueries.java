@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,11 +81,12 @@ final class FieldQueries {
                     : new Query.Terms(path, accessTo(field), terms);
         }
         List<Query> any = new ArrayList<>();
-        LongStream.Builder points = LongStream.builder();
+        Map<String, LongStream.Builder> points = new TreeMap<>();
         for (String text : texts) {
-            if (between(path, text, true, text, true) instanceof Query.NumberRange range) {
+            for (Query.NumberRange range : ranges(path, field, text, true, text, true)) {
                 if (range.from() == range.to()) {
-                    points.add(range.from());
+                    points.computeIfAbsent(range.path(), first -> LongStream.builder())
+                            .add(range.from());
                 } else {
                     // A date with no time stands for its whole day.
                     countClause();
@@ -90,7 +94,8 @@ final class FieldQueries {
                 }
             }
         }
-        any.add(new Query.Numbers(path, accessTo(field), points.build().toArray()));
+        points.forEach((where, numbers) -> any.add(
+                new Query.Numbers(where, accessTo(field), numbers.build().toArray())));
         return anyOf(any);
     }
 
@@ -108,11 +113,39 @@ final class FieldQueries {
                     to == null ? null : boundOf(path, field, to),
                     withTo);
         }
-        BigInteger low = from == null ? LEAST : LEAST.max(Values.bound(path, field.type(), from, true, withFrom));
-        BigInteger high = to == null ? GREATEST : GREATEST.min(Values.bound(path, field.type(), to, false, withTo));
-        return low.compareTo(high) > 0
-                ? new Query.None()
-                : new Query.NumberRange(path, accessTo(field), low.longValue(), high.longValue());
+        List<Query> ranges = List.copyOf(ranges(path, field, from, withFrom, to, withTo));
+        return ranges.size() == 1 ? ranges.getFirst() : anyOf(ranges);
+    }
+
+    /** One for each form in which the field keeps numbers, unless it can have none in the range. */
+    private static List<Query.NumberRange> ranges(
+            String path, Field field, @Nullable String from, boolean withFrom, @Nullable String to, boolean withTo) {
+        FieldType type = field.dynamicNumber() ? FieldType.LONG : field.type();
+        List<Query.NumberRange> ranges = new ArrayList<>(2);
+        addRange(
+                ranges,
+                path,
+                field,
+                from == null ? LEAST : Values.bound(path, type, from, true, withFrom),
+                to == null ? GREATEST : Values.bound(path, type, to, false, withTo));
+        if (field.equals(Field.DYNAMIC_DOUBLE)) {
+            addRange(
+                    ranges,
+                    Field.realsOf(path),
+                    field,
+                    from == null ? LEAST : DynamicNumber.realBound(path, from, true, withFrom),
+                    to == null ? GREATEST : DynamicNumber.realBound(path, to, false, withTo));
+        }
+        return ranges;
+    }
+
+    private static void addRange(
+            List<Query.NumberRange> ranges, String path, Field field, BigInteger from, BigInteger to) {
+        BigInteger low = LEAST.max(from);
+        BigInteger high = GREATEST.min(to);
+        if (low.compareTo(high) <= 0) {
+            ranges.add(new Query.NumberRange(path, accessTo(field), low.longValue(), high.longValue()));
+        }
     }
 
     Query prefix(String path, String prefix) {
@@ -138,7 +171,7 @@ final class FieldQueries {
             countClause();
             Field field = requireNonNull(field(path));
             any.add(
-                    field.docValues() || field.type() == FieldType.TEXT
+                    (field.docValues() && !field.dynamicNumber()) || field.type() == FieldType.TEXT
                             ? new Query.Exists(path)
                             : between(path, null, true, null, true));
         }

@@ -18,6 +18,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.ShardSet;
+import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.runtime.Condition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,10 @@ final class Diagnosis {
                 shardsWhere(shard -> !shard.hasArrived() && !held.contains(shard.number()) && !hasFallenBack(shard)),
                 unwritable,
                 unsearchable,
+                nodes.stream()
+                        .filter(node -> node.liveness().equals("up"))
+                        .mapToLong(node -> node.figures().getOrDefault(RejectionMessages.FIGURE, 0L))
+                        .sum(),
                 new Switching(
                         state.backends().values().stream().map(this::view).toList(),
                         PlanEndpoints.views(state),

@@ -98,6 +98,7 @@ public final class Metrics {
                 "shards.unsearchable",
                 "Shards that answer no queries",
                 status.unsearchable().size());
+        gauges.set("rejected.writes", "Acknowledged writes in the log that were not applied", status.rejectedWrites());
         switching(status.switching(), gauges);
         for (ConsumerView consumer : status.consumers()) {
             String[] tags = {"consumer", consumer.name()};

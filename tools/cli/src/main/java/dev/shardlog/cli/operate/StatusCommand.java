@@ -77,6 +77,12 @@ public final class StatusCommand extends CliCommand {
         printUnlessEmpty("Fallen back", status.switching().fallenBack(), out);
         printUnlessEmpty("Unwritable", status.unwritable(), out);
         printUnlessEmpty("Unsearchable", status.unsearchable(), out);
+        if (status.rejectedWrites() > 0) {
+            out.printf(
+                    Locale.ROOT,
+                    "Acknowledged writes that were not applied: %,d. GET /_log/rejections lists them.%n",
+                    status.rejectedWrites());
+        }
     }
 
     private static void printBackends(Status status, PrintWriter out) {

@@ -7,6 +7,7 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ final class Script {
     private static final int QUERIES_PER_ROUND = 8;
 
     private final Loop loop;
+    private final BitSet stocked = new BitSet();
     private final List<Supplier<Call>> rarer = List.of(
             () -> call("POST /shop/_bulk", several("", n -> bulkItem())),
             () -> call("POST /shop/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
@@ -73,19 +75,23 @@ final class Script {
     }
 
     private Call append() {
-        String writes = several(",", n -> "{'id':'" + id() + "'," + write() + "}");
+        String writes = several(",", n -> write(id()));
         return call(
                 "POST /shop/_append",
                 "{'producer':'" + ProducerId.issue(loop) + "','sequence':1,'writes':[" + writes + "]}");
     }
 
-    private String write() {
-        return switch (draw(8)) {
+    /** A change to an absent product would be rejected, and show in the node's log. */
+    private String write(int id) {
+        int kind = stocked.get(id) ? draw(8) : Integer.MAX_VALUE;
+        stocked.set(id, kind != 0);
+        String write = switch (kind) {
             case 0 -> "'op':'delete'";
             case 1 -> "'op':'add','doc':{'stock':-1}";
             case 2, 3 -> "'op':'set','doc':{" + numbers() + "}";
             default -> "'op':'upsert','doc':" + product();
         };
+        return "{'id':'" + id + "'," + write + "}";
     }
 
     private String bulkItem() {

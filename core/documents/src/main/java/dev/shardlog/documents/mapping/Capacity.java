@@ -1,0 +1,49 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import java.util.Map;
+
+/**
+ * How much of the cluster's room for indexes and fields is taken. Deleting an index frees its share at once.
+ *
+ * @param fields by {@linkplain IndexHeader#weightOf weight}
+ */
+public record Capacity(int indexes, long fields) {
+    public static final int MAX_INDEXES = 1000;
+    public static final int MAX_FIELDS = 400_000;
+
+    /** Deleted mappings are kept for some minutes. Those beyond this many fields take room until they are gone. */
+    private static final int FREE_DELETED_FIELDS = MAX_FIELDS / 2;
+
+    public static Capacity of(ClusterState state) {
+        int indexes = 0;
+        long live = 0;
+        long deleted = 0;
+        for (Map.Entry<String, Stored> index : state.values(Mappings.INDEXES).entrySet()) {
+            String scope = index.getKey().substring(Mappings.INDEXES.length());
+            long weight = IndexHeader.of(state, scope, index.getValue()).weight();
+            if (isDeleted(state, scope)) {
+                deleted += weight;
+            } else {
+                indexes++;
+                live += weight;
+            }
+        }
+        return new Capacity(indexes, live + Math.max(0, deleted - FREE_DELETED_FIELDS));
+    }
+
+    private static boolean isDeleted(ClusterState state, String scope) {
+        String name = Names.nameOf(scope);
+        return state.values().containsKey(Names.RETIRED + scope)
+                || (Names.isClearing(state, name)
+                        && Names.generationOf(scope) < Names.of(state, name).generation());
+    }
+
+    public boolean lacks(Shortages.Kind kind) {
+        return switch (kind) {
+            case INDEXES -> indexes >= MAX_INDEXES;
+            case FIELDS -> fields >= MAX_FIELDS;
+        };
+    }
+}

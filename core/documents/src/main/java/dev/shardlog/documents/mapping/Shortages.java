@@ -1,0 +1,94 @@
+package dev.shardlog.documents.mapping;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.runtime.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The stretches of one shard's log that came when the cluster had no room for more indexes, or for more fields.
+ *
+ * <p>Room comes back when an index is deleted, so a replica that reads a write later cannot tell from the mappings that it
+ * was refused. The first replica to find no room therefore commits that: the writes of a stretch may use only what the
+ * metadata held at some version. The commit conflicts if anything has been added since that version. So a state either has
+ * the stretch, or has nothing that its writes may not use, and every replica gives them the same outcome.
+ */
+public record Shortages(List<Stretch> stretches) {
+    /** The answer of {@link #asOf} for a write that may use everything. */
+    public static final long NONE = Long.MAX_VALUE;
+
+    private static final Shortages EMPTY = new Shortages(List.of());
+
+    /** Their names are stored. */
+    public enum Kind {
+        INDEXES,
+        FIELDS;
+
+        public String reason() {
+            return switch (this) {
+                case INDEXES -> "the cluster has " + Capacity.MAX_INDEXES + " indexes, which is the limit";
+                case FIELDS ->
+                    "the cluster's indexes would have more than " + Capacity.MAX_FIELDS
+                            + " fields together, which is the limit; delete an index";
+            };
+        }
+    }
+
+    /** Positions {@code from} (included) to {@code to} (excluded), and the version of the metadata that they may use. */
+    public record Stretch(long from, long to, long asOf) {}
+
+    public static Shortages of(ClusterState state, Kind kind, int shard) {
+        Stored stored = state.values().get(keyOf(kind, shard));
+        return stored == null ? EMPTY : Wire.decode(stored.bytes(), Shortages.class);
+    }
+
+    /** The version of the metadata that the write at this position may use, or {@link #NONE}. */
+    public long asOf(long position) {
+        for (int i = stretches.size() - 1; i >= 0 && position < stretches.get(i).to(); i--) {
+            if (position >= stretches.get(i).from()) {
+                return stretches.get(i).asOf();
+            }
+        }
+        return NONE;
+    }
+
+    /** Adds a stretch to a command, and forgets those that have left the log. Its shard has applied all before it. */
+    static void declare(
+            ClusterState state,
+            Kind kind,
+            int shard,
+            long from,
+            long to,
+            Map<String, Long> expected,
+            Map<String, byte[]> writes) {
+        List<Stretch> all = new ArrayList<>(of(state, kind, shard).stretches());
+        all.removeIf(stretch -> stretch.to() <= state.shard(shard).chain().head());
+        // Creating or deleting an index takes the turn of names, so a replica that has not heard of that commits
+        // nothing.
+        Map<String, Long> turns = new TreeMap<>();
+        Names.takeTurn(state, turns, new TreeMap<>());
+        long changedAt = kind == Kind.INDEXES ? Collections.max(turns.values()) : state.versionOf(Mappings.TURN);
+        if (kind == Kind.FIELDS) {
+            turns.put(Mappings.TURN, changedAt);
+        }
+        // While nothing is added, the writes between two stretches could use no more than those in them.
+        if (!all.isEmpty() && all.getLast().asOf() >= changedAt) {
+            Stretch last = all.removeLast();
+            all.add(new Stretch(last.from(), Math.max(last.to(), to), last.asOf()));
+        } else {
+            all.add(new Stretch(from, to, state.version()));
+        }
+        expected.putAll(turns);
+        expected.put(keyOf(kind, shard), state.versionOf(keyOf(kind, shard)));
+        writes.put(keyOf(kind, shard), Wire.encode(new Shortages(all)));
+    }
+
+    private static String keyOf(Kind kind, int shard) {
+        return "shortages/" + kind.name().toLowerCase(Locale.ROOT) + "/" + shard;
+    }
+}

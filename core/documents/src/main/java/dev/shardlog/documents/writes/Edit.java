@@ -1,0 +1,58 @@
+package dev.shardlog.documents.writes;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.runtime.Failure;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an upsert, a set or an add makes of one document.
+ *
+ * @param source the document afterwards; null if the write asked to be skipped when it changes no value, and it does not
+ * @param checked the JSON that has to fit the mapping
+ * @param missing what the mapping needs before the write can apply
+ */
+record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing) {
+    /**
+     * Throws if the write is to be rejected, for a reason that no later field can cure.
+     *
+     * @param old null if the write gives the whole document
+     */
+    static Edit of(Mapping mapping, LogRecord record, @Nullable Conditions conditions, @Nullable Document old) {
+        byte[] doc = record.write().doc();
+        Edit edit = old == null
+                ? new Edit(doc, doc, DocumentWalker.check(mapping, doc, record.rules()))
+                : patch(mapping, record, conditions, old.source());
+        if (edit.source != null && edit.source.length > Limits.DOCUMENT_BYTES) {
+            throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");
+        }
+        return edit;
+    }
+
+    private static Edit patch(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] old) {
+        byte[] doc = record.write().doc();
+        boolean adds = record.write().op() == Op.ADD;
+        JsonObject present = new JsonObject(old);
+        // Only the new values are checked, since a mapping judges each value by itself.
+        Map<String, Field> missing = adds ? null : DocumentWalker.check(mapping, doc, record.rules());
+        JsonObject given = adds ? JsonObject.checked(doc) : new JsonObject(doc);
+        // OpenSearch's update, which has conditions, takes a dotted name as a key of its own.
+        if (record.rules() > LogRecord.FIRST_RULES && conditions == null && present.needsPaths(given)) {
+            byte[] source = new PathEditor(present).apply(given, adds);
+            return new Edit(source, source, DocumentWalker.check(mapping, source, record.rules()));
+        }
+        if (adds) {
+            doc = present.sums(given);
+            missing = DocumentWalker.check(mapping, doc, record.rules());
+            given = new JsonObject(doc);
+        }
+        boolean skipped = conditions != null && conditions.has(Conditions.SKIP_NOOP) && present.holds(given);
+        return new Edit(skipped ? null : present.merge(given), doc, requireNonNull(missing));
+    }
+}

@@ -1,0 +1,79 @@
+package dev.shardlog.documents.writes;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Growth;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Shortages;
+import dev.shardlog.runtime.Failure;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What waiting writes need of the metadata, as one command. A document's fields go in only if the whole document fits the
+ * mapping that the command makes, so one that is going to be rejected decides no type.
+ */
+final class Proposal {
+    private final ClusterState state;
+    private final Growth growth;
+
+    Proposal(ClusterState state) {
+        this.state = state;
+        this.growth = new Growth(state);
+    }
+
+    /**
+     * Adds the index, if {@code mapping} is null, and the fields of {@code json}, if that is not. What only this command has
+     * no room for is left for the next.
+     *
+     * @return what the cluster has no room for, if anything
+     */
+    Shortages.@Nullable Kind want(String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules) {
+        if (growth.isLarge()) {
+            return null;
+        }
+        Growth.Index index = mapping != null ? growth.extend(mapping) : growth.opened(scope);
+        if (index == null) {
+            if (!growth.canCreate() || Names.whyNeverCreated(state, scope) != null) {
+                return ifLacking(Shortages.Kind.INDEXES);
+            }
+            index = growth.create(scope);
+        }
+        Map<String, Field> missing = json == null ? Map.of() : missing(index.mapping(), json, rules);
+        if (index.mapping().growsBy(missing) && growth.after().lacks(Shortages.Kind.FIELDS)) {
+            return ifLacking(Shortages.Kind.FIELDS);
+        }
+        for (Map.Entry<String, Field> field : missing.entrySet()) {
+            if (!growth.isLarge()) {
+                index.add(field.getKey(), field.getValue());
+            }
+        }
+        return null;
+    }
+
+    private static Map<String, Field> missing(Mapping mapping, byte[] json, int rules) {
+        try {
+            return Verdicts.ofRecord(() -> DocumentWalker.check(mapping, json, rules));
+        } catch (Failure rejectedInItsTurn) {
+            return Map.of();
+        }
+    }
+
+    private Shortages.@Nullable Kind ifLacking(Shortages.Kind kind) {
+        return growth.before().lacks(kind) ? kind : null;
+    }
+
+    void refuse(Shortages.Kind kind, int shard, long from, long to) {
+        growth.refuse(kind, shard, from, to);
+    }
+
+    boolean isLarge() {
+        return growth.isLarge();
+    }
+
+    Command.@Nullable Put command() {
+        return growth.isEmpty() ? null : growth.command();
+    }
+}

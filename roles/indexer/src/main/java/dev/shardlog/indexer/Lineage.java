@@ -1,0 +1,28 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.index.store.IndexStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a replica's files stand against the partition's snapshot. Replicas of 0.2.0 could differ, so files that descend from
+ * that release are equal only if they have one {@linkplain IndexStore#lineage lineage}. The first snapshot after the upgrade
+ * chooses it, and files that were built from the whole log outrank any other.
+ */
+enum Lineage {
+    SETTLED,
+    /** The replica should upload soon, for the others to follow. */
+    LEADS,
+    /** The replica has to be rebuilt from the snapshot. */
+    FOLLOWS;
+
+    static Lineage of(IndexStore store, @Nullable Snapshot snapshot) {
+        boolean fromLog = store.lineage().equals(IndexStore.FROM_LOG);
+        if (snapshot == null) {
+            return fromLog ? SETTLED : LEADS;
+        }
+        if (store.lineage().equals(snapshot.lineage())) {
+            return SETTLED;
+        }
+        return fromLog || snapshot.lineage() == null || snapshot.damaged() ? LEADS : FOLLOWS;
+    }
+}

@@ -1,0 +1,127 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.Partition;
+import dev.shardlog.query.RejectionFinder;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.junit.jupiter.api.Test;
+
+class CapacityTest {
+    @Test
+    void oneFeedCannotPassTheLimitOfIndexesAndAReplayRefusesTheSameWrites() {
+        Rig rig = new Rig(1, 4, 2).startAll();
+        rig.bucket.refuse(call -> true);
+        rig.nodes.get("indexer-2").kill();
+        long before = rig.state.version();
+        List<Write> feed = IntStream.range(0, 1200)
+                .mapToObj(n -> Write.upsert("t-" + n, "a", "{\"n\":1}"))
+                .toList();
+        rig.appendAll(feed);
+
+        assertThat(rejected(rig)).isEqualTo(200);
+        assertThat(Capacity.of(rig.state).indexes()).isEqualTo(Capacity.MAX_INDEXES);
+        assertThat(rig.state.version() - before).as("commits").isLessThan(200);
+        assertThatThrownBy(() -> rig.create("more", "{}")).hasMessageContaining("1000 indexes");
+
+        String refused = rig.await(rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 1))
+                .at("/rejections/0/index")
+                .asString();
+        rig.await(rig.indexes.delete("t-0", false));
+        rig.appendAll(List.of(Write.upsert(refused, "b", "{\"n\":2}")));
+        assertThat(rig.document(refused, "b")).isNotNull();
+        rig.restart("indexer-2", new MemoryFolders());
+        rig.awaitReady();
+        for (int shard = 0; shard < 4; shard++) {
+            assertThat(rig.await(rig.client.digest(shard)).get("agree").booleanValue())
+                    .isTrue();
+        }
+        assertThat(rig.document(refused, "a")).isNull();
+    }
+
+    private static int rejected(Rig rig) {
+        return rig.await(rig.client.rejections().page("*", RejectionFinder.Cursor.FIRST, 0))
+                .get("total")
+                .intValue();
+    }
+
+    @Test
+    void theFieldsOfDeletedIndexesLeaveLucene() throws IOException {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        String wide = IntStream.range(0, 50)
+                .mapToObj(n -> "\"f" + n + "\":" + (n % 2 == 0 ? "1" : "\"word\""))
+                .collect(Collectors.joining(",", "{", "}"));
+        for (int night = 0; night < 60; night++) {
+            rig.appendAll(List.of(Write.upsert("nightly", "a", wide)));
+            for (int i = 0; i < 10; i++) {
+                rig.appendAll(List.of(Write.upsert("kept", night + "-" + i, "{\"t\":\"oak\",\"n\":1}")));
+            }
+            rig.refresh("kept");
+            rig.await(rig.indexes.delete("nightly", false));
+        }
+        rig.awaitCleanup();
+
+        try (DirectoryReader reader =
+                DirectoryReader.open(rig.disks.get("indexer-1").open(0))) {
+            assertThat(FieldInfos.getMergedFieldInfos(reader).size()).isLessThan(20 * 75);
+        }
+        assertThat(rig.count("kept", "{\"bool\":{\"filter\":[{\"match\":{\"t\":\"oak\"}},{\"term\":{\"n\":1}}]}}"))
+                .isEqualTo(600);
+    }
+
+    @Test
+    void aFullShardRefusesNewDocumentsUntilSomeAreDeletedWheneverItRefreshes() throws IOException {
+        Rig rig = new Rig(1, 1, 1);
+        Mappings mappings = new Mappings();
+        List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, Map.of())));
+        Partition partition = Partition.all(rig.state).getFirst();
+        List<Write> writes = List.of(
+                Write.upsert("a", "1", "{}"),
+                Write.upsert("a", "2", "{}"),
+                Write.upsert("b", "refused", "{}"),
+                Write.upsert("a", "2", "{}"),
+                Write.delete("a", "1"),
+                Write.upsert("b", "1", "{}"),
+                Write.upsert("b", "refused", "{}"),
+                Write.of(Op.DROP, "a", "0", "{\"generation\":0}".getBytes(StandardCharsets.UTF_8)),
+                Write.upsert("b", "2", "{}"),
+                Write.upsert("b", "refused", "{}"));
+        for (int restartAt = 0; restartAt < writes.size(); restartAt++) {
+            CheckedFolder folder = new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20));
+            IndexStore store = new IndexStore(folder, "test", partition, new SerialMergeScheduler(), 1 << 20);
+            Applier applier = new Applier(partition, store, mappings, 1 << 20, 2);
+            for (int position = 0; position < writes.size(); position++) {
+                if (position == restartAt) {
+                    store.write(applier.freeze());
+                    applier.close();
+                    applier = new Applier(partition, store, mappings, 1 << 20, 2);
+                }
+                List<LogRecord> next = List.of(new LogRecord(position, 0, writes.get(position)));
+                Applier.Work work = new Applier.Work(0, new LogSource.Slice(position + 1, () -> next), Long.MAX_VALUE);
+                assertThat(applier.apply(rig.state, List.of(work), false).failed())
+                        .as("position %d after a restart at %d", position, restartAt)
+                        .isEqualTo(writes.get(position).id().equals("refused") ? 1 : 0);
+            }
+            applier.close();
+            store.close();
+        }
+    }
+}
