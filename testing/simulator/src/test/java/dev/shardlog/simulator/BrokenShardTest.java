@@ -4,6 +4,8 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.log.Segment;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
@@ -27,7 +29,12 @@ class BrokenShardTest {
         Segment second = scene.open(0);
 
         // It falls back, and ends that segment at length 0. The link is late, and the brokers hear nothing.
-        Wires.Rule link = scene.holdLinksOf(writer);
+        Wires.Rule link = scene.world
+                .wires()
+                .hold(message -> !message.answer()
+                        && message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof ChainCommand.Extend extend
+                        && !extend.links().isEmpty());
         Wires.Rule unheard = scene.world.wires().drop(scene.between(writer, "broker", false));
         scene.until("it has cut", () -> link.hits() > 0);
 

@@ -29,6 +29,7 @@ class ChurnTest {
     private void churn(int producers) {
         for (int made = 0; made < producers; made++) {
             scene.new Call(ProducerId.issue(scene.app), 7, 0).await();
+            scene.runMillis(10);
         }
     }
 
