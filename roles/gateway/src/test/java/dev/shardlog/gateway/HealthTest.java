@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Health.Color;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -128,6 +129,15 @@ class HealthTest {
                 .contains(
                         "positions 0-6 of shard 0 are gone: they were only on broker-1, broker-2, broker-3",
                         "every write of shard 0 from position 7 on is gone: it was only on broker-1, broker-2, broker-3");
+
+        served.change(cluster -> {
+            List.of("broker-4", "broker-5", "broker-6").forEach(name -> cluster.join(name, Role.BROKER));
+            cluster.apply(new MemberCommand.Dismiss("broker-1"));
+        });
+        assertThat(served.api.health().join().reasons())
+                .contains(
+                        "broker-1 is lost",
+                        "positions 0-6 of shard 0 are gone: they were only on broker-1, broker-2, broker-3");
     }
 
     @Test

@@ -10,7 +10,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -179,11 +178,9 @@ final class Journal {
     private Opened open(PageWriter out, long id, @Nullable String spare) throws IOException {
         String name = DataFile.nameOf(id);
         if (spare != null) {
-            try {
-                disk.rename(spare, name);
-            } catch (NoSuchFileException missing) {
-                // It held nothing, and a new file does as well.
-            }
+            // A spare that has gone missing is made anew, since it held nothing.
+            disk.open(spare).close();
+            disk.rename(spare, name);
         }
         Disk.File handle = disk.openDirect(name);
         try {

@@ -8,6 +8,7 @@ import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
@@ -16,7 +17,6 @@ import dev.shardlog.gateway.calls.Survey;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
-import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.runtime.Condition;
@@ -135,6 +135,7 @@ final class Diagnosis {
         state.backends()
                 .keySet()
                 .forEach(backend -> room(backend).complaint(survey.atMicros()).ifPresent(reasons::add));
+        reasons.addAll(Losses.of(state));
         List<Integer> away = shardsWhere(this::hasFallenBack);
         if (!away.isEmpty()) {
             reasons.add(describe(away) + " fell back to another backend");
@@ -224,8 +225,7 @@ final class Diagnosis {
                         name,
                         new NodeView(name, role.label(), "", ABSENT, "", shards.getOrDefault(name, 0), "", Map.of())));
         for (Member member : state.members().values()) {
-            // A node that was never part of the plan, and is gone for good, is no longer one of the cluster's.
-            if (member.liveness() != Liveness.LOST || nodes.containsKey(member.name())) {
+            if (!state.hasLeft(member.name())) {
                 Condition condition = member.up() ? condition(member.name()) : Condition.READY;
                 nodes.put(
                         member.name(),
