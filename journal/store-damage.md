@@ -48,6 +48,7 @@ still does not fit. An outside bucket with a quota has no such headroom.
 | A missing file stays in the index | Four, among them `theLastCopyIsKeptWhenItsFileVanishesOnTheOtherTwo` |
 | Piecing, the headroom, the spare file and the report of silent peers, together | Seven, with at least one for each |
 | Hollow copies and the rescue of misplaced files, together | Five, among them `aFullStoreCanStillDeleteAfterARestart` and `theOnlyCopyIsFoundUnderAnotherName` |
+| The mark on hollow copies, the drop of left-over files, the refusal of `Impose` and unreadable sectors as damage, together | Five, with at least one for each |
 
 ## Left as it was
 
