@@ -26,7 +26,7 @@ to rebuild its table from. In the other, an object with a sound table was left o
 Empty tables are now repaired, and compaction looks for a damaged run in the packs.
 
 Of 3,000 seeds, 1060 and 1104 then left an object whose table could not be rebuilt. The repair ended a run where either its size or its end offset said so, and a flipped bit
-can move one of them onto an earlier block's edge. It now tries each by itself.
+can move one of them onto an earlier block's edge. It now tries each by itself. Seeds 0 to 2,999 passed at 54c8041.
 
 ## The checks can fail
 
