@@ -17,10 +17,6 @@ public sealed interface OrderCommand extends Command {
             String to,
             List<Integer> shards,
             @Nullable Pacing pacing) implements OrderCommand {
-        public Switch(long unusedId, long ifVersion, String to, List<Integer> shards, Pacing pacing) {
-            this(ifVersion, to, shards, pacing);
-        }
-
         public Switch(long ifVersion, String to, List<Integer> shards) {
             this(ifVersion, to, shards, null);
         }

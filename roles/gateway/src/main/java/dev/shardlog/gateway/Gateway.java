@@ -36,6 +36,7 @@ import dev.shardlog.gateway.operate.ClusterEndpoints;
 import dev.shardlog.gateway.operate.FullDisks;
 import dev.shardlog.gateway.operate.Metrics;
 import dev.shardlog.gateway.operate.PlanEndpoints;
+import dev.shardlog.gateway.operate.SettingsEndpoints;
 import dev.shardlog.gateway.operate.SwitchEndpoint;
 import dev.shardlog.gateway.operate.TargetCheck;
 import dev.shardlog.host.HttpServer;
@@ -122,6 +123,10 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(MONITOR, "GET /_log/backends", changes::backends);
         routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_drain", changes::startDrain);
         routes.add(OPERATE, "DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
+
+        SettingsEndpoints settings = new SettingsEndpoints(operators, surveyor);
+        routes.add(MONITOR, "GET /_log/settings", settings::list);
+        routes.addWithBody(OPERATE, "PUT /_log/settings", settings::set);
 
         routes.add(ANY_TOKEN, "GET /_log/routes", shards::routes);
         routes.add(MONITOR, "GET /_log/shards", shards::list, "tails", "shards", "segments");

@@ -174,8 +174,7 @@ public final class Clients {
     }
 
     public CompletableFuture<ClusterState> order(String backend, List<Integer> shards, Pacing pacing) {
-        return commit(new OrderCommand.Switch(
-                world.random().nextLong(), cluster.state().order().version(), backend, shards, pacing));
+        return commit(new OrderCommand.Switch(cluster.state().order().version(), backend, shards, pacing));
     }
 
     /** Changes a plan, unless something else changes it first. */
