@@ -104,12 +104,17 @@ final class AliasActions {
         boolean required = Boolean.TRUE.equals(mustExist);
         Map<String, ? extends JsonNode> aliasesByIndex = AliasJson.render(before, List.of("*"));
         for (String index : indexes(indexes)) {
-            List<String> aliases = Stream.ofNullable(aliasesByIndex.get(index))
-                    .flatMap(ofIndex -> ofIndex.propertyNames().stream())
-                    .filter(alias -> isSelected(alias, patterns))
-                    .toList();
-            if (aliases.isEmpty() && required) {
-                throw missing(patterns);
+            // With must_exist set to false, OpenSearch takes even a pattern for a plain name.
+            List<String> aliases = Boolean.FALSE.equals(mustExist)
+                    ? patterns
+                    : Stream.ofNullable(aliasesByIndex.get(index))
+                            .flatMap(ofIndex -> ofIndex.propertyNames().stream())
+                            .filter(alias -> isSelected(alias, patterns))
+                            .toList();
+            for (String pattern : required ? patterns : List.<String>of()) {
+                if (aliases.stream().noneMatch(alias -> Names.matches(pattern, alias))) {
+                    throw missing(List.of(pattern));
+                }
             }
             for (String alias : aliases) {
                 steps.add(() -> {

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Principal;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -44,11 +45,22 @@ public final class IndexClient {
     private final Access access;
     private final DocumentClient documents;
     private final NameChanger changer;
+    private final String caller;
 
     public IndexClient(DocumentClient documents, Log log) {
+        this(documents, new NameChanger(documents, new DropFinisher(documents.access, log)), Principal.CLUSTER.name());
+    }
+
+    private IndexClient(DocumentClient documents, NameChanger changer, String caller) {
         this.access = documents.access;
         this.documents = documents;
-        this.changer = new NameChanger(documents, new DropFinisher(access, log));
+        this.changer = changer;
+        this.caller = caller;
+    }
+
+    /** The same client, whose changes the history puts down to this caller. */
+    public IndexClient by(Principal caller) {
+        return new IndexClient(documents, changer, caller.name());
     }
 
     /** {@code PUT /INDEX}. */
@@ -61,7 +73,7 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
-                    return changer.changeOnceApplied(change -> {
+                    return changer.changeOnceApplied(caller, change -> {
                         change.create(access.mappings, index, fields);
                         Json.members("aliases", aliases)
                                 .forEach(alias -> change.addAlias(
@@ -85,7 +97,7 @@ public final class IndexClient {
         return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
-                .thenCompose(ready -> changer.change(change -> plainNames(list).stream()
+                .thenCompose(ready -> changer.change(caller, change -> plainNames(list).stream()
                         .filter(index -> !evenIfAbsent
                                 || Names.isClearing(change.before(), index)
                                 || Names.isIndex(change.before(), index))
@@ -208,7 +220,7 @@ public final class IndexClient {
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
-        return changer.changeOnceApplied(plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
+        return changer.changeOnceApplied(caller, plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     private static ObjectNode acknowledgement() {

@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +52,54 @@ class AliasesTest {
 
         assertThat(indexesOf("front")).containsExactly("shop-1", "shop-2");
         served.send("PUT", "/shop-archive/_alias/front", "").isRefusal(400, "is an alias");
+    }
+
+    @Test
+    void theHistorySaysWhoChangedAnAliasOrDeletedAnIndex() {
+        String token = served.send("PUT", "/_tokens/nightly", "{'rights':['operate']}")
+                .json()
+                .required("token")
+                .stringValue();
+        served.start("POST", "/_aliases", SWAP.replace('\'', '"').getBytes(UTF_8), "Authorization", "Bearer " + token)
+                .join();
+        served.send("DELETE", "/shop-1,shop-2", "");
+
+        assertThat(served.get("/_log/history").json().required("history"))
+                .map(event -> event.required("by").stringValue() + ": " + event.required("what").stringValue())
+                .endsWith(
+                        "nightly: pointed the alias live at shop-2",
+                        "cluster: deleted the indexes shop-1, shop-2, removed the alias live");
+    }
+
+    @Test
+    void aDeletionWhoseOutcomeIsUnknownIsNotPlannedAgain() {
+        served.change(cluster -> cluster.beforeCommits.add(() -> {
+            throw Failure.unknown("the answer was lost");
+        }));
+
+        served.send("DELETE", "/shop-2", "").isRefusal(503, "the answer was lost");
+        assertThat(served.get("/shop-2").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aKeyedRequestMakesTheSameClaimAfterASwap() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            // Its only item is refused, so it waits for no replica.
+            served.start(
+                            "PUT",
+                            "/live/_doc/a",
+                            "[]".getBytes(UTF_8),
+                            "Authorization",
+                            "Bearer " + Served.TOKEN,
+                            "Idempotency-Key",
+                            "k")
+                    .join();
+            served.send("POST", "/_aliases", SWAP);
+        }
+
+        List<Write> claims = served.look(FakeCluster::logged);
+        assertThat(claims).hasSize(2);
+        assertThat(claims.getLast().doc()).isEqualTo(claims.getFirst().doc());
     }
 
     @Test

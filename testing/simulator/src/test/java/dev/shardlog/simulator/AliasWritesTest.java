@@ -1,5 +1,9 @@
 package dev.shardlog.simulator;
 
+import java.util.stream.IntStream;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.client.Numbered;
+import dev.shardlog.client.Appended;
 import static dev.shardlog.simulator.AliasScene.SHOP;
 import static dev.shardlog.simulator.AliasScene.creating;
 import static dev.shardlog.simulator.AliasScene.deleting;
@@ -80,6 +84,40 @@ class AliasWritesTest {
 
         List<Write> next = scene.writes(SHOP, 30);
         assertThat(indexesOf(next, append(first, 3, next))).containsOnly("new");
+    }
+
+    @Test
+    void soDoesTheResendOfARequestWithAKey() {
+        scene.change(pointing("old"));
+        ProducerId key = ProducerId.claimed(
+                7, append(first, 1, scene.writes("other", 1)).getFirst().timestamp());
+        Wires.Rule held = holdAppends("gateway-1");
+        assertThatThrownBy(() -> scene.world.await(first.appendNumbered(key, 1, writes, PATIENCE)))
+                .hasMessageContaining("in time");
+        scene.change(pointing("new"));
+
+        List<Ack> acks = scene.world.await(second.appendNumbered(key, 1, writes, PATIENCE));
+        held.lift();
+        assertThat(indexesOf(writes, acks)).containsOnly("old");
+    }
+
+    @Test
+    void onlyTheWritesThatAWriterMayStillLogAreInDoubt() {
+        Wires.Rule held = holdAppends("gateway-3");
+        SimNode node = scene.world.start("gateway-3");
+        List<Write> plain = scene.writes("old", 30);
+        Appended appended = scene.world.await(scene.clients
+                .router(node)
+                .append(new Numbered(
+                        producer, 1, plain, node.nowNs() + PATIENCE.toNanos(), Numbered.Sender.THIS_NODE)));
+
+        assertThat(held.hits()).isPositive();
+        assertThat(appended.inDoubt().stream())
+                .isNotEmpty()
+                .isEqualTo(IntStream.range(0, plain.size())
+                        .filter(place -> appended.acks()[place] == null)
+                        .boxed()
+                        .toList());
     }
 
     @Test

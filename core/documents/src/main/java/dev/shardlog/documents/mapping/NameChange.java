@@ -1,5 +1,8 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.stream.Collectors.joining;
+import java.util.Collection;
+import java.util.ArrayList;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.ProducerId;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 /** Changes to indexes and aliases, each checked against those before it, that become one atomic command. */
 public final class NameChange {
     static final int MAX_INDEXES = 1000;
+
+    private static final int LISTED = 3;
 
     private final ClusterState state;
     private final Map<String, Long> expected = new TreeMap<>();
@@ -68,13 +73,17 @@ public final class NameChange {
         } catch (Failure refused) {
             throw refused.as("invalid_alias_name_exception");
         }
+        if (created.contains(alias) || (Names.isIndex(state, alias) && !deleted.contains(alias))) {
+            throw Failure.invalid("Invalid alias name [" + alias + "], an index exists with the same name as the alias")
+                    .as("invalid_alias_name_exception");
+        }
         targets(alias).put(target.index(), target);
     }
 
     /** Returns whether the index had it, after the changes so far. */
     public boolean removeAlias(String alias, String index) {
         requireIndex(index);
-        return targets(alias).remove(index) != null;
+        return hasAlias(index, alias) && targets(alias).remove(index) != null;
     }
 
     /** Whether it gives an alias a name that is neither index nor alias yet. */
@@ -85,20 +94,42 @@ public final class NameChange {
                         && !Names.isIndex(state, alias.getKey()));
     }
 
-    /** Whether it does more than create an index. */
+    /** False if it only creates an index, which no writer has to know of. */
     public boolean redirects() {
-        return !aliases.isEmpty() || !deleted.isEmpty();
+        return created.isEmpty() || !aliases.isEmpty();
+    }
+
+    /** One short line for the history, or none if it deletes no index and touches no alias. */
+    public String summary() {
+        List<String> acts = new ArrayList<>();
+        if (!deleted.isEmpty()) {
+            acts.add("deleted the " + (deleted.size() == 1 ? "index " : "indexes ") + few(deleted));
+        }
+        aliases.forEach((alias, targets) -> acts.add(
+                targets.isEmpty()
+                        ? "removed the alias " + alias
+                        : "pointed the alias " + alias + " at " + few(targets.keySet())));
+        return few(acts);
+    }
+
+    private static String few(Collection<String> all) {
+        return all.stream().limit(LISTED).collect(joining(", "))
+                + (all.size() > LISTED ? " and " + (all.size() - LISTED) + " more" : "");
     }
 
     private List<String> aliasesOf(String index) {
         return Stream.concat(
                         Names.all(state).stream().filter(name -> Names.isAlias(state, name)), aliases.keySet().stream())
                 .distinct()
-                .filter(alias -> aliases.containsKey(alias)
-                        ? targets(alias).containsKey(index)
-                        : Names.of(state, alias).targets().stream()
-                                .anyMatch(target -> target.index().equals(index)))
+                .filter(alias -> hasAlias(index, alias))
                 .toList();
+    }
+
+    private boolean hasAlias(String index, String alias) {
+        return aliases.containsKey(alias)
+                ? targets(alias).containsKey(index)
+                : Names.of(state, alias).targets().stream()
+                        .anyMatch(target -> target.index().equals(index));
     }
 
     private void requireIndex(String index) {
@@ -156,10 +187,6 @@ public final class NameChange {
     private void checkAlias(String alias, List<Names.Target> targets) {
         if (!Names.isAlias(state, alias)) {
             Names.settledScope(state, alias);
-        }
-        if (created.contains(alias) || (Names.isIndex(state, alias) && !deleted.contains(alias))) {
-            throw Failure.invalid("Invalid alias name [" + alias + "], an index exists with the same name as the alias")
-                    .as("invalid_alias_name_exception");
         }
         if (targets.stream()
                         .filter(target -> Boolean.TRUE.equals(target.writable()))

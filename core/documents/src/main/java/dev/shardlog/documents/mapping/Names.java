@@ -130,7 +130,7 @@ public final class Names {
     }
 
     /** The index that takes an alias's writes, if any does. A name with no targets takes its own. */
-    static @Nullable String writeIndex(String name, List<Target> targets) {
+    public static @Nullable String writeIndex(String name, List<Target> targets) {
         for (Target target : targets) {
             if (requireNonNullElse(target.writable(), targets.size() == 1)) {
                 return target.index();
