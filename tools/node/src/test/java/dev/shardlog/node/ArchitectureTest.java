@@ -58,7 +58,7 @@ class ArchitectureTest {
             objectstore | runtime host bucket
             metadata    | runtime protocol loglet log cluster
             coordinator | runtime protocol loglet log cluster
-            writer      | runtime protocol loglet log cluster reader
+            writer      | runtime protocol loglet log cluster reader documents
             indexer     | runtime protocol loglet log cluster reader documents query index bucket
             gateway     | runtime protocol loglet log cluster reader documents query host client
             """)

@@ -69,7 +69,7 @@ final class ActionWriter {
         return documents
                 .stateForWriting()
                 .thenCompose(state -> {
-                    checkNames(request.items());
+                    checkNames(state, request.items());
                     return request.key() == null ? refuseIdleDeletes(state, request) : Done.now();
                 })
                 .thenCompose(ready -> request.key() == null ? logOwn(request) : logKeyed(request, request.key()))
@@ -86,13 +86,17 @@ final class ActionWriter {
                 });
     }
 
-    private static void checkNames(List<Item> items) {
+    private static void checkNames(ClusterState state, List<Item> items) {
         Set<String> checked = new HashSet<>();
         for (Item item : items) {
             try {
                 if (!checked.contains(item.index)) {
                     WriteRules.checkIndex(item.index);
                     checked.add(item.index);
+                }
+                if (item.failure != null) {
+                    item.index = requireNonNullElse(
+                            Names.writeIndex(item.index, Names.of(state, item.index).targets()), item.index);
                 }
             } catch (Failure refused) {
                 item.failure = item.action.verb() == Action.Verb.DELETE ? Names.noSuchIndex(item.index) : refused;
