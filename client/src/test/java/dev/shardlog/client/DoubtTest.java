@@ -29,7 +29,8 @@ class DoubtTest {
             Append.Answers.put(fields, 0, 0, copies++ == 0 ? first : Verdict.OVERLOADED, 0, 0);
             return completedFuture(new Append.Answers(fields));
         });
-        Router router = new Router(app, app.network(), new Routes(1, List.of(writer.address()), new int[1], new int[1]));
+        Router router =
+                new Router(app, app.network(), new Routes(1, List.of(writer.address()), new int[1], new int[1]));
         return world.await(router.append(new Numbered(
                 ProducerId.issue(app),
                 1,

@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import dev.shardlog.runtime.Principal;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,11 +97,13 @@ public final class IndexClient {
         return access.read(state -> plainNames(list).stream().allMatch(index -> Names.isIndex(state, index)))
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
-                .thenCompose(ready -> changer.change(caller, change -> plainNames(list).stream()
-                        .filter(index -> !evenIfAbsent
-                                || Names.isClearing(change.before(), index)
-                                || Names.isIndex(change.before(), index))
-                        .forEach(change::delete)))
+                .thenCompose(ready -> changer.change(
+                        caller,
+                        change -> plainNames(list).stream()
+                                .filter(index -> !evenIfAbsent
+                                        || Names.isClearing(change.before(), index)
+                                        || Names.isIndex(change.before(), index))
+                                .forEach(change::delete)))
                 .thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 

@@ -62,8 +62,8 @@ final class NameChanger {
         plan.accept(change);
         long nowMicros = access.metadata.nowMicros();
         Command.Put command = change.command(ProducerId.issue(access.loop, nowMicros));
-        Command signed =
-                new Command.Signed(by, nowMicros, change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command));
+        Command signed = new Command.Signed(
+                by, nowMicros, change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command));
         CompletableFuture<ClusterState> outcome = access.metadata.commit(signed, ReplicaSelector.PATIENCE);
         return outcome.handle((after, error) -> {
             if (error != null && Failure.of(error).kind() == Failure.Kind.CONFLICT) {

@@ -1,12 +1,12 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.protocol.Write;
-import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -65,7 +65,8 @@ class AliasesTest {
         served.send("DELETE", "/shop-1,shop-2", "");
 
         assertThat(served.get("/_log/history").json().required("history"))
-                .map(event -> event.required("by").stringValue() + ": " + event.required("what").stringValue())
+                .map(event -> event.required("by").stringValue() + ": "
+                        + event.required("what").stringValue())
                 .endsWith(
                         "nightly: pointed the alias live at shop-2",
                         "cluster: deleted the indexes shop-1, shop-2, removed the alias live");

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.Router;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -73,7 +74,12 @@ class AliasFeedsTest {
             }
             String next = "v" + (swapped + 1);
             String last = swapped == 0 ? SHOP : "v" + swapped;
-            scene.change(creating(next).andThen(pointing(next)).andThen(deletes ? deleting(last) : change -> {}));
+            scene.change(creating(next)
+                    .andThen(
+                            deletes
+                                    ? deleting(last)
+                                            .andThen(change -> change.addAlias(SHOP, new Names.Target(next, null)))
+                                    : pointing(next)));
             swapped++;
         }
         feeds.forEach(feed -> feed.forEach(call -> scene.world.await(call.acks())));

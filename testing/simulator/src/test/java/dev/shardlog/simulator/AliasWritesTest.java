@@ -1,9 +1,5 @@
 package dev.shardlog.simulator;
 
-import java.util.stream.IntStream;
-import dev.shardlog.testkit.SimNode;
-import dev.shardlog.client.Numbered;
-import dev.shardlog.client.Appended;
 import static dev.shardlog.simulator.AliasScene.SHOP;
 import static dev.shardlog.simulator.AliasScene.creating;
 import static dev.shardlog.simulator.AliasScene.deleting;
@@ -11,6 +7,8 @@ import static dev.shardlog.simulator.AliasScene.pointing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.client.Appended;
+import dev.shardlog.client.Numbered;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.Router;
 import dev.shardlog.documents.mapping.Names;
@@ -19,11 +17,13 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted meetings of a write and a change of its alias. */

@@ -1,14 +1,15 @@
 package dev.shardlog.documents.mapping;
 
 import static java.util.stream.Collectors.joining;
-import java.util.Collection;
-import java.util.ArrayList;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -152,7 +153,8 @@ public final class NameChange {
         Set<String> changed = new TreeSet<>(deleted);
         changed.addAll(aliases.keySet());
         for (String name : changed) {
-            List<Names.Target> targets = List.copyOf(targets(name).values());
+            List<Names.Target> targets =
+                    List.copyOf(aliases.getOrDefault(name, Map.of()).values());
             Names.Name before = Names.of(state, name);
             boolean ends = deleted.contains(name)
                     || (targets.isEmpty() && !before.targets().isEmpty());

@@ -96,7 +96,9 @@ final class ActionWriter {
                 }
                 if (item.failure != null) {
                     item.index = requireNonNullElse(
-                            Names.writeIndex(item.index, Names.of(state, item.index).targets()), item.index);
+                            Names.writeIndex(
+                                    item.index, Names.of(state, item.index).targets()),
+                            item.index);
                 }
             } catch (Failure refused) {
                 item.failure = item.action.verb() == Action.Verb.DELETE ? Names.noSuchIndex(item.index) : refused;

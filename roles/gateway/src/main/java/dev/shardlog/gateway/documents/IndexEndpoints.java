@@ -15,21 +15,28 @@ public final class IndexEndpoints {
 
     public static void addTo(RouteTable routes, IndexClient indexes) {
         routes.addWithBody(
-                WRITE, "PUT /{index}", call -> Replies.of(indexes.by(call.caller()).create(call.variable("index"), call.body())));
+                WRITE,
+                "PUT /{index}",
+                call -> Replies.of(indexes.by(call.caller()).create(call.variable("index"), call.body())));
         routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
         routes.add(
                 OPERATE,
                 "DELETE /{index}",
-                call -> Replies.of(indexes.by(call.caller()).delete(call.indexes(), call.flag("ignore_unavailable", false))),
+                call -> Replies.of(
+                        indexes.by(call.caller()).delete(call.indexes(), call.flag("ignore_unavailable", false))),
                 "ignore_unavailable");
         routes.addWithBody(
                 WRITE, "PUT,POST /{index}/_mapping", call -> Replies.of(indexes.extend(call.index(), call.body())));
-        routes.addWithBody(OPERATE, "POST /_aliases", call -> Replies.of(indexes.by(call.caller()).changeAliases(call.body())));
+        routes.addWithBody(
+                OPERATE,
+                "POST /_aliases",
+                call -> Replies.of(indexes.by(call.caller()).changeAliases(call.body())));
         for (String path : List.of("/{index}/_alias/{name}", "/{index}/_aliases/{name}")) {
             routes.addWithBody(
                     OPERATE,
                     "PUT,POST " + path,
-                    call -> Replies.of(indexes.by(call.caller()).addAlias(call.indexes(), call.variable("name"), call.body())));
+                    call -> Replies.of(
+                            indexes.by(call.caller()).addAlias(call.indexes(), call.variable("name"), call.body())));
             routes.add(
                     OPERATE,
                     "DELETE " + path,

@@ -30,7 +30,7 @@ class AliasDifferentialTest {
             "al-none",
             "al-shop",
             "-al-a1",
-"-al-shop",
+            "-al-shop",
             "-al-b*",
             "al-a1,al-a2");
     private static final List<String> ODD_ALIASES =
