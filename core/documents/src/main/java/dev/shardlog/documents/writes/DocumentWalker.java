@@ -53,7 +53,7 @@ public final class DocumentWalker {
      *
      * @param rules those of the document's {@link LogRecord}
      */
-    static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
+    public static Map<String, Field> check(Mapping mapping, byte[] document, int rules) {
         JsonObject.checkBytes(document);
         return walk(new DocumentWalker(mapping, DISCARD, rules), document);
     }

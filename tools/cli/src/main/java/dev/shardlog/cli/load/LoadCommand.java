@@ -1,16 +1,13 @@
 package dev.shardlog.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
-import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.client.api.HttpApi;
-import dev.shardlog.client.api.Rejections;
-import dev.shardlog.protocol.Write;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -20,7 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +32,10 @@ import picocli.CommandLine.Parameters;
                 "Load JSON, CSV, or a file for _bulk or from elasticdump, gzipped or not. Safe to interrupt and to repeat.")
 public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
+
+    private static final int FIELDS_SHOWN = 100;
+    private static final Set<FieldType> WHOLE_TYPES =
+            Set.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE);
 
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
@@ -82,9 +84,8 @@ public final class LoadCommand extends CliCommand {
         }
         DocumentFile documents =
                 new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine, quotes));
-        Loader.Progress done = dryRun
-                ? new Loader(writes -> print(writes, out), index, documents, new Report(null)).run()
-                : load(documents, out);
+        FieldTypes types = FieldTypes.of(documents);
+        Loader.Progress done = dryRun ? rehearse(documents, types, out) : load(documents, types, out);
         if (done.rejected() > 0) {
             throw Failure.invalid(String.format(
                     Locale.ROOT, "%,d of %,d rows were rejected", done.rejected(), done.rejected() + done.loaded()));
@@ -113,9 +114,55 @@ public final class LoadCommand extends CliCommand {
         }
     }
 
-    private Loader.Progress load(DocumentFile documents, PrintWriter out) throws IOException {
+    private Loader.Progress rehearse(DocumentFile documents, FieldTypes types, PrintWriter out) {
+        Map<String, Field> existing = Map.of();
+        try (HttpApi api = new HttpApi(cluster.urls(), cluster.token(), cluster.trust())) {
+            existing = new IndexMapping(api, index, Duration.ZERO).fields();
+        } catch (Failure | IOException noCluster) {
+            warn("note: no cluster was asked, so the rows are checked as for a new index");
+        }
+        Mapping mapping = new Mapping(index, 0, settle(types, existing));
+        return new Loader(new DryRun(mapping, out), index, documents, new Report(null)).run();
+    }
+
+    /** Shows the types that the file's fields will have, and returns them with the index's other fields. */
+    private Map<String, Field> settle(FieldTypes types, Map<String, Field> existing) {
+        Map<String, Field> fields = types.fields();
+        fields.replaceAll(existing::getOrDefault);
+        List<String> shown = fields.entrySet().stream()
+                .filter(field -> field.getValue().type() != FieldType.OBJECT)
+                .map(field -> field.getKey() + " " + field.getValue().type().label())
+                .toList();
+        if (!shown.isEmpty()) {
+            warn("note: the fields are " + String.join(", ", shown.subList(0, Math.min(FIELDS_SHOWN, shown.size())))
+                    + (shown.size() > FIELDS_SHOWN ? " and " + (shown.size() - FIELDS_SHOWN) + " more" : ""));
+        }
+        types.caveats().forEach(caveat -> warn("note: " + caveat));
+        fields.putAll(existing);
+        return fields;
+    }
+
+    /** A mapping does not show whether its whole numbers would widen, so this is known only afterwards. */
+    private static void checkNoFractionWasCut(FieldTypes types, Map<String, Field> mapped) {
+        mapped.forEach((path, field) -> {
+            if (WHOLE_TYPES.contains(field.type()) && types.lineOfFraction(path) > 0) {
+                throw Failure.invalid("the index maps '" + path + "' as "
+                        + field.type().label() + ", so filters and sums drop fractions like that on line "
+                        + types.lineOfFraction(path) + "; load the file into a new index");
+            }
+        });
+    }
+
+    private Loader.Progress load(DocumentFile documents, FieldTypes types, PrintWriter out) throws IOException {
         try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust())) {
             long beganNs = System.nanoTime();
+            IndexMapping mapping = new IndexMapping(client.http(), index, Loader.PATIENCE);
+            Map<String, Field> existing = mapping.fields();
+            Map<String, Field> added = settle(types, existing);
+            added.keySet().removeAll(existing.keySet());
+            if (!added.isEmpty()) {
+                mapping.declare(added);
+            }
             Loader loader = new Loader(
                     new CheckedAppend(client.newProducer(ProducerOptions.DEFAULT)::append, client.http()::rejections),
                     index,
@@ -140,6 +187,7 @@ public final class LoadCommand extends CliCommand {
                     done.loaded() / seconds);
             if (done.loaded() > 0) {
                 refresh(client.http());
+                checkNoFractionWasCut(types, mapping.fields());
             }
             return done;
         }
@@ -155,16 +203,6 @@ public final class LoadCommand extends CliCommand {
                 warn("searches may not find every document yet: " + failure.getMessage());
             }
         }
-    }
-
-    private static CompletableFuture<Rejections> print(List<Write> writes, PrintWriter out) {
-        for (Write write : writes) {
-            String id = new String(ApiJson.encode(write.id()), UTF_8);
-            String fields = new String(write.doc(), UTF_8).substring(1);
-            out.append("{\"_id\":" + id + (fields.equals("}") ? "" : ",") + fields + "\n");
-        }
-        out.flush();
-        return completedFuture(Rejections.NONE);
     }
 
     private final class Report implements Loader.Listener {

@@ -26,7 +26,7 @@ public final class Loader {
     /** What a write costs in memory besides its document. */
     private static final int WRITE_OVERHEAD_BYTES = 200;
 
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** How far a load has got. */
     public record Progress(long loaded, long rejected, double fraction) {}

@@ -1,0 +1,39 @@
+package dev.shardlog.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.Rejections;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.DocumentWalker;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Stands in for the cluster: it judges each document by the indexers' own rules, and prints those that pass. */
+record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>, CompletableFuture<Rejections>> {
+    @Override
+    public CompletableFuture<Rejections> apply(List<Write> writes) {
+        List<Rejections.Rejection> rejected = new ArrayList<>();
+        for (int row = 0; row < writes.size(); row++) {
+            Write write = writes.get(row);
+            try {
+                DocumentWalker.check(mapping, write.doc(), LogRecord.LATEST_RULES);
+            } catch (Failure refused) {
+                rejected.add(new Rejections.Rejection(row, refused.getMessage()));
+                continue;
+            }
+            String id = new String(ApiJson.encode(write.id()), UTF_8);
+            String fields = new String(write.doc(), UTF_8).substring(1);
+            out.append("{\"_id\":" + id + (fields.equals("}") ? "" : ",") + fields + "\n");
+        }
+        out.flush();
+        return completedFuture(new Rejections(rejected, 0));
+    }
+}

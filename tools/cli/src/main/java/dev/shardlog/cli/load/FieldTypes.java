@@ -1,0 +1,170 @@
+package dev.shardlog.cli.load;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.runtime.Failure;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Chooses each field's type from all of its values in a file. Left to itself, an index goes by the first that it sees. */
+final class FieldTypes implements RowSink {
+    /** A part number such as 4711-01 or 4711-01-01 would pass for a date otherwise. */
+    private static final Pattern DATE = Pattern.compile("(19|2[01])[0-9]{2}-[0-9]{2}-[0-9]{2}(T.*)?");
+
+    private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]{0,14})(\\.[0-9]+)?");
+    private static final Set<Kind> NUMBERS = EnumSet.of(Kind.WHOLE, Kind.FRACTION);
+
+    private enum Kind {
+        OBJECT,
+        WHOLE,
+        FRACTION,
+        QUOTED_NUMBER,
+        /** An empty string, which a number or a date takes for no value. */
+        EMPTY,
+        BOOLEAN,
+        DATE,
+        TEXT
+    }
+
+    /** By path, each object before its members, the first line that has each kind of value. */
+    private final Map<String, Map<Kind, Long>> paths = new LinkedHashMap<>();
+
+    private FieldTypes() {}
+
+    static FieldTypes of(DocumentFile file) {
+        FieldTypes types = new FieldTypes();
+        file.read(types);
+        return types;
+    }
+
+    Map<String, Field> fields() {
+        Map<String, Field> fields = new LinkedHashMap<>();
+        paths.forEach((path, kinds) -> fields.put(path, choose(kinds.keySet())));
+        return fields;
+    }
+
+    /** Why fields that hold numbers are text. */
+    List<String> caveats() {
+        return paths.entrySet().stream()
+                .filter(path ->
+                        hasNumbers(path.getValue().keySet()) && path.getValue().containsKey(Kind.TEXT))
+                .map(path -> "field '" + path.getKey() + "' holds numbers, and text on line "
+                        + path.getValue().get(Kind.TEXT))
+                .toList();
+    }
+
+    /** The first line that has a fraction in this field; 0 for none. */
+    long lineOfFraction(String path) {
+        return paths.getOrDefault(path, Map.of()).getOrDefault(Kind.FRACTION, 0L);
+    }
+
+    private static boolean hasNumbers(Set<Kind> kinds) {
+        return kinds.stream().anyMatch(NUMBERS::contains);
+    }
+
+    private static Field choose(Set<Kind> kinds) {
+        if (kinds.contains(Kind.OBJECT)) {
+            return Field.of(FieldType.OBJECT);
+        }
+        if (NUMBERS.containsAll(kinds)) {
+            return kinds.contains(Kind.FRACTION) ? Field.DYNAMIC_DOUBLE : Field.DYNAMIC_LONG;
+        }
+        if (hasNumbers(kinds)
+                && kinds.stream()
+                        .allMatch(kind -> NUMBERS.contains(kind) || kind == Kind.QUOTED_NUMBER || kind == Kind.EMPTY)) {
+            return Field.of(FieldType.DOUBLE);
+        }
+        if (kinds.equals(Set.of(Kind.BOOLEAN))) {
+            return Field.of(FieldType.BOOLEAN);
+        }
+        return kinds.contains(Kind.DATE) && Set.of(Kind.DATE, Kind.EMPTY).containsAll(kinds)
+                ? Field.of(FieldType.DATE)
+                : Field.DYNAMIC_TEXT;
+    }
+
+    @Override
+    public void document(long line, String id, byte[] json) {
+        try (JsonParser parser = JsonRows.JSON.createParser(json)) {
+            parser.nextToken();
+            members("", parser, line);
+        } catch (Failure misfit) {
+            // The row is rejected, by its line, when it is loaded.
+        }
+    }
+
+    private void members(String prefix, JsonParser parser, long line) {
+        while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+            String path = prefix.isEmpty() ? parser.currentName() : prefix + parser.currentName();
+            parser.nextToken();
+            value(path, parser, line);
+        }
+    }
+
+    private void value(String path, JsonParser parser, long line) {
+        switch (parser.currentToken()) {
+            case VALUE_NULL -> {}
+            case START_ARRAY -> {
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    value(path, parser, line);
+                }
+            }
+            case START_OBJECT -> {
+                see(path, Kind.OBJECT, line);
+                members(path + ".", parser, line);
+            }
+            case VALUE_NUMBER_INT -> see(path, Kind.WHOLE, line);
+            case VALUE_NUMBER_FLOAT -> see(path, parser.getDoubleValue() % 1 == 0 ? Kind.WHOLE : Kind.FRACTION, line);
+            case VALUE_TRUE, VALUE_FALSE -> see(path, Kind.BOOLEAN, line);
+            default -> {
+                if (!paths.getOrDefault(path, Map.of()).containsKey(Kind.TEXT)) {
+                    text(path, parser.getString(), line);
+                }
+            }
+        }
+    }
+
+    private void text(String path, String text, long line) {
+        if (DATE.matcher(text).matches() && Values.looksLikeDate(text)) {
+            see(path, Kind.DATE, line);
+        } else {
+            see(
+                    path,
+                    text.isEmpty() ? Kind.EMPTY : NUMBER.matcher(text).matches() ? Kind.QUOTED_NUMBER : Kind.TEXT,
+                    line);
+        }
+    }
+
+    /** Of an object and a plain value at one path, the first counts. */
+    private void see(String path, Kind kind, long line) {
+        Map<Kind, Long> kinds = paths.get(path);
+        if (kinds == null) {
+            Mapping.checkPath(path);
+            if (path.contains(".")) {
+                see(Mapping.parentOf(path), Kind.OBJECT, line);
+            }
+            if (paths.size() >= Mapping.MAX_FIELDS) {
+                throw Failure.invalid("too many fields");
+            }
+            kinds = new EnumMap<>(Kind.class);
+            paths.put(path, kinds);
+        } else if (kinds.containsKey(Kind.OBJECT) != (kind == Kind.OBJECT)) {
+            throw Failure.invalid("an object and a value");
+        }
+        kinds.putIfAbsent(kind, line);
+    }
+
+    @Override
+    public void rejected(long line, String reason) {}
+
+    @Override
+    public void note(String text) {}
+}

@@ -1,0 +1,98 @@
+package dev.shardlog.cli.load;
+
+import static dev.shardlog.client.api.HttpApi.await;
+
+import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.Failure;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and extends the mapping of the index that a file is loaded into. */
+final class IndexMapping {
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private final HttpApi api;
+    private final Duration patience;
+    private final String path;
+
+    IndexMapping(HttpApi api, String index, Duration patience) {
+        this.patience = patience;
+        this.api = api;
+        this.path = "/" + HttpApi.escape(index);
+    }
+
+    /** Empty if there is no such index, if the name stands for several, or if the token may not read. */
+    Map<String, Field> fields() {
+        try {
+            JsonNode indexes = call("GET", path + "/_mapping", "");
+            return indexes.size() == 1 ? MappingJson.parse(indexes.iterator().next()) : Map.of();
+        } catch (Failure refused) {
+            if (refused.isTransient()) {
+                throw refused;
+            }
+            return Map.of();
+        }
+    }
+
+    /**
+     * Creates the index if need be. A field that it has already keeps its type. Numbers are left to the index, whose own
+     * type for them stays exact whatever a later file holds.
+     */
+    void declare(Map<String, Field> fields) {
+        if (!extend(Map.of()) && !put(path, "{}") && !extend(Map.of())) {
+            // This is a plain log, or else the writes will be refused with the reason.
+            return;
+        }
+        Map<String, Field> declared = new HashMap<>(fields);
+        declared.values().removeIf(field -> field.dynamicNumber() || field.type() == FieldType.OBJECT);
+        if (!extend(declared)) {
+            declared.forEach((name, field) -> extend(Map.of(name, field)));
+        }
+    }
+
+    private boolean extend(Map<String, Field> fields) {
+        Map<String, Field> withParents = new HashMap<>(fields);
+        for (String name : fields.keySet()) {
+            for (String parent = Mapping.parentOf(name); !parent.isEmpty(); parent = Mapping.parentOf(parent)) {
+                withParents.put(parent, Field.of(FieldType.OBJECT));
+            }
+        }
+        return put(
+                path + "/_mapping",
+                MappingJson.render(new Mapping("", 0, withParents)).toString());
+    }
+
+    /** Every request here may be repeated, and a load goes on through a failover. */
+    private JsonNode call(String method, String target, String body) {
+        long beganNs = System.nanoTime();
+        while (true) {
+            try {
+                return await(api.call(method, target, body));
+            } catch (Failure failure) {
+                if (!failure.isTransient() || System.nanoTime() - beganNs >= patience.toNanos()) {
+                    throw failure;
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private boolean put(String target, String body) {
+        try {
+            call("PUT", target, body);
+            return true;
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.INVALID && refused.kind() != Failure.Kind.NOT_FOUND) {
+                throw refused;
+            }
+            return false;
+        }
+    }
+}
