@@ -94,7 +94,11 @@ public final class Takeover {
 
     private void ask(Loglet loglet, CompletableFuture<Long> tail) {
         if (!tail.isDone()) {
-            loop.when(loglet.findTail(), tail::complete, tail::completeExceptionally);
+            // Not by Loop.when, which would stop the node for an error that is no Failure.
+            loop.detach(completedFuture(loglet)
+                    .thenCompose(Loglet::findTail)
+                    .handle((length, error) ->
+                            error == null ? tail.complete(length) : tail.completeExceptionally(error)));
             loop.schedule(ASK_AGAIN_AFTER, () -> ask(loglet, tail));
         }
     }

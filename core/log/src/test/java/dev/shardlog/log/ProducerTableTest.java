@@ -228,12 +228,23 @@ class ProducerTableTest {
                 .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
     }
 
+    /** Release 0.2.0 wrote this checkpoint after a clock that was two days ahead had raised both of its watermarks. */
     @Test
     void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
-        ByteBuffer old =
-                ByteBuffer.allocate(28).putLong(5).putLong(2 * DAY).putInt(0).putLong(2 * DAY);
-        table = ProducerTable.restore(TUNING, old.flip(), nowMicros);
-        table = restored(5);
+        byte[] old = HexFormat.of()
+                .parseHex("0000000000000005000000283baec0010000000300000000000000320000000000000002000000010000000000"
+                        + "0000030000000000000004000000000000038489bbd3f8fffffffffffffc7c0000000000000007000000010000"
+                        + "000000000001000000000000000300000000000003846880a30f80000000000000010000000000000007000000"
+                        + "010000000000000001000000000000000200000000000003846880a30f0000002823d73c01");
+        table = ProducerTable.restore(TUNING, ByteBuffer.wrap(old), nowMicros);
+        next = 5;
+        table = restored(next);
+        assertThat(List.of(
+                        entry(ProducerId.claiming(7), 1, 0),
+                        entry(ProducerId.claimed(7, 900), 1, 0),
+                        entry(new ProducerId(50, 2), 3, 0)))
+                .map(resend -> ((ProducerTable.Resend) offer(resend)).original().position)
+                .containsExactly(2L, 3L, 4L);
         assertThat(offer(entry(PRODUCER, 9, 0))).isEqualTo(EXPIRED);
         assertThat(offer(entry(new ProducerId(++nowMicros, 1), 1, 0))).isEqualTo(FRESH);
         assertThat(offer(entry(ProducerId.claimed(1, nowMicros), 1, 0))).isEqualTo(FRESH);

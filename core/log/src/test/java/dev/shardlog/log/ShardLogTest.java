@@ -142,6 +142,8 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         assertBroken("a log that can be decoded");
         open().blocks.set(1, sound.movedTo(new SegmentId(5, 5, 5), 1));
         assertBroken("answered a read of segment");
+        open().isBuggy = true;
+        assertBroken("a broken invariant");
     }
 
     @Test
@@ -252,6 +254,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     private static final class Memory implements Loglet, Loglet.Appender {
         final List<Block> blocks = new ArrayList<>();
         Listener listener;
+        boolean isBuggy;
 
         void confirm() {
             listener.durable(blocks.getLast().nextOffset());
@@ -273,6 +276,9 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
         @Override
         public CompletableFuture<Long> findTail() {
+            if (isBuggy) {
+                return CompletableFuture.failedFuture(new IllegalStateException("a broken invariant"));
+            }
             return completedFuture(blocks.isEmpty() ? 0 : blocks.getLast().nextOffset());
         }
 
