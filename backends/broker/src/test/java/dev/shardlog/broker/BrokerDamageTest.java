@@ -127,6 +127,14 @@ class BrokerDamageTest {
     }
 
     @Test
+    void aNewDiskIsNotTakenForAnEmptiedOneOnceItsBrokerHasBeenReady() {
+        scene.runMillis(20);
+        scene.written(1);
+        scene.brokers.losePowerAndRestart();
+        assertThat(scene.holding("A", SEGMENT).runsSinceEmpty()).isEmpty();
+    }
+
+    @Test
     void aDamagedHeaderOfTheLastFrameHidesNoBlock() {
         TestAppender writer = writtenWithoutC();
         Scene.Place last = scene.placesOf("A", block(writer, 9)).getFirst();

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.Destination;
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import java.util.HashMap;
@@ -94,6 +99,20 @@ class DeparturesTest {
         judge("new", Liveness.UP);
         assertThat(state.apply(Departures.plan(state).orElseThrow()).hasLeft("old"))
                 .isTrue();
+    }
+
+    @Test
+    void aDrainsCopyOnABrokerThatHasLeftMeanwhileIsNotAdopted() {
+        join(Role.BROKER, "old");
+        Command adopt = new CopyCommand.AdoptCopy(
+                new SegmentId(0, 1, 0),
+                Chain.copyId(0, 0),
+                new Destination("brokers", new Placement(List.of(new Placement.Holder("old", 1)))));
+        dismiss("old");
+        assertThat(state.apply(adopt).shard(0).chain().copies()).isOne();
+
+        state = state.apply(Departures.plan(state).orElseThrow());
+        assertThatThrownBy(() -> state.apply(adopt)).hasMessageContaining("has left since the copy was begun");
     }
 
     @Test

@@ -5,10 +5,8 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.ProducerOptions;
-import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.Wires;
@@ -115,25 +113,6 @@ class RemovalsTest {
     }
 
     @Test
-    void aDrainsCopyOnBrokersThatHaveLeftMeanwhileIsNotAdopted() {
-        Scene scene = new Scene(1, OBJECTS);
-        IntStream.range(0, 5).forEach(write -> scene.call(0).await());
-        scene.switchTo(BROKERS);
-        Wires.Rule late = scene.world
-                .wires()
-                .hold(message -> message.request() instanceof MetadataProtocol.CommitCommand commit
-                        && commit.command() instanceof CopyCommand.AdoptCopy);
-        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, 1 << 20)));
-        scene.until("the copy is made", () -> late.hits() > 0);
-        addBrokers(scene, 3);
-        dismiss(scene, FIRST_BROKERS);
-        awaitDeparture(scene, FIRST_BROKERS);
-
-        late.lift();
-        assertThat(scene.verify()).isEqualTo(5);
-    }
-
-    @Test
     void aLateLinkToBrokersThatHaveLeftMeanwhileIsNotCommitted() {
         Scene scene = new Scene(1, OBJECTS);
         scene.call(0).await();
@@ -144,6 +123,7 @@ class RemovalsTest {
         dismiss(scene, FIRST_BROKERS);
         awaitDeparture(scene, FIRST_BROKERS);
 
+        scene.cluster.watch(state -> assertThat(state.segmentsOn("broker-1")).isEmpty());
         late.lift();
         scene.call(0).await();
         assertThat(scene.verify()).isEqualTo(2);

@@ -98,7 +98,12 @@ public final class Receipts {
             List<Long> runs = found.stream()
                     .flatMap(contents -> contents.runsSinceEmpty().stream())
                     .toList();
-            if (!runs.isEmpty() || (found.isEmpty() && store.isEmpty())) {
+            // A disk only ever stops being new, so one file that says so is enough.
+            boolean isNew = found.isEmpty()
+                    ? store.isEmpty()
+                    : found.stream()
+                            .noneMatch(contents -> contents.runsSinceEmpty().isEmpty());
+            if (isNew) {
                 runsSinceEmpty = Stream.concat(Stream.of(incarnation), runs.stream())
                         .distinct()
                         .limit(MAX_RUNS)
@@ -134,7 +139,10 @@ public final class Receipts {
 
     /** Called while no segment is open that names an earlier run of this broker. */
     public void forgetEarlierRuns() {
-        runsSinceEmpty = List.of();
+        if (!runsSinceEmpty.isEmpty()) {
+            runsSinceEmpty = List.of();
+            sync();
+        }
     }
 
     private void sync() {
