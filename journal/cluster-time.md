@@ -41,3 +41,7 @@ TLS checks certificates by the node's own clock. If most of the five sources are
 
 The four reproductions pass at `ba6809c`. With `ClusterClock.nowMicros` returning the wall clock, six of the seven cases of `WrongClockTest` fail.
 `TrimmerTest`, `SkewedStoreTest`, and the tests of the half speed and of the lowered watermark each failed too, in a run with all those guards taken out.
+
+At `b9bc51a` the outside checker's `clocks` scenario passed with 15 steps of a clock, and so did `partitions`. Simulator seeds 10000 to 11999 passed with clocks skewed five times
+as often as usual, several at once. Of seeds 20000 to 20299, with a new producer for each write as well, one failed: in 20177 two metadata members' clocks were wrong together while the
+third had just been, and a job's id was refused as dated ahead. Nothing was lost or doubled before that refusal. Two wrong clocks can outvote the rest when few sources answer.

@@ -54,3 +54,5 @@ that the consumer holds, and with takeovers and switches. At the brief's 30 TB i
 limit on ids dated ahead, the ranges' lower ends, a claim's exact expiry, the checks of a takeover and of a durable tail, the slower rolls, the renumbering and its condition.
 
 That also showed that our port of the test of the deleted checkpoint proved nothing: it held back the record of the checkpoint along with the link. It now fails without the fix.
+
+On real processes, 2,280 short jobs stopped both writers of a 0.2.0 cluster. `4b264fd` started on its folder, turned green, and took the next write at position 1,377,720.

@@ -3,7 +3,7 @@ package dev.shardlog.cluster;
 /**
  * One line of the history of who ordered what.
  *
- * @param atMicros by the clock of the node that took the request
+ * @param atMicros by the cluster's time
  * @param order the switch order that it concerns; 0 for none
  */
 public record HistoryEvent(long atMicros, String by, long order, String what) {
