@@ -166,8 +166,8 @@ public final class Effects {
             Outcome conflicted = conflict == null
                     ? null
                     : Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);
-            // The first rules mapped a whole document before they looked at its conditions.
-            if (conflicted != null && !(whole && turn.record().rules() == LogRecord.FIRST_RULES)) {
+            // As in OpenSearch, a whole document that does not fit is told so before it is told of a conflict.
+            if (conflicted != null && !whole) {
                 return conflicted;
             }
             long version =
@@ -190,6 +190,9 @@ public final class Effects {
             } catch (Failure refused) {
                 return rejected(refused);
             }
+            if (conflicted != null) {
+                return conflicted;
+            }
             if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
                 return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.FIELDS.reason());
             }
@@ -197,7 +200,7 @@ public final class Effects {
                 unmapped = edit.checked();
                 return null;
             }
-            return conflicted != null ? conflicted : put(mapping, turn, old, version, edit.source());
+            return put(mapping, turn, old, version, edit.source());
         }
 
         private long versionBefore(String scope, Turn turn, @Nullable Document old) throws IOException {

@@ -1,0 +1,184 @@
+package dev.shardlog.documents.writes;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.Capacity;
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EffectsTest {
+    private final OneShard shard = new OneShard();
+
+    private static Write write(Op op, String id, String json) {
+        return Write.of(op, "shop", id, json.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private static Write with(Conditions.Check check, int flags, Write write) {
+        return new Write(write.op(), write.index(), write.id(), write.doc(), new Conditions(check, 0, 0, flags).encode());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'stock':{'berlin':5,'bonn':1.50}}      | ADD | {'stock.berlin':-1}          | {'stock':{'berlin':4,'bonn':1.50}}
+            {'stock.berlin':5}                      | ADD | {'stock.berlin':-1}          | {'stock.berlin':4}
+            {'a':{'b.c':{'d':1}}}                   | ADD | {'a.b.c.d':1,'a.e':2}        | {'a':{'b.c':{'d':2},'e':2}}
+            {'stock':null}                          | ADD | {'stock.berlin':-1}          | {'stock':{'berlin':-1}}
+            {'stock.berlin':9,'stock':{'berlin':5}} | ADD | {'stock.berlin':-1}          | {'stock.berlin':9,'stock':{'berlin':4}}
+            {'stock':[{'berlin':5}]}                | ADD | {'stock.berlin':-1}          | {'stock':[{'berlin':5}]}
+            {'stock':{'berlin':5}}                  | SET | {'stock.berlin':7}           | {'stock':{'berlin':7}}
+            {'stock.berlin':5}                      | SET | {'stock':{'berlin':7}}       | {'stock.berlin':7}
+            {'a':{'b':{'c':1,'d':2}}}               | SET | {'a':{'b.c':3}}              | {'a':{'b':{'c':3,'d':2}}}
+            {}                                      | SET | {'é.b':null}                 | {'é':{'b':null}}
+            {'n':1}                                 | SET | {'n.b':null}                 | {'n':1}
+            """)
+    void aPathChangesTheValueWhereItIs(String before, Op op, String patch, String after) throws IOException {
+        shard.apply(write(Op.UPSERT, "a", before));
+
+        assertThat(shard.apply(write(op, "a", patch)).isRefusal()).isEqualTo(before.equals(after));
+        assertThat(shard.source("a")).isEqualTo(after.replace('\'', '"'));
+    }
+
+    @Test
+    void whatEarlierReleasesLoggedKeepsItsMeaning() throws IOException {
+        shard.apply(
+                LogRecord.FIRST_RULES,
+                List.of(
+                        write(Op.UPSERT, "a", "{'stock':{'berlin':5},'n':1}"),
+                        write(Op.ADD, "a", "{'stock.berlin':-1}"),
+                        write(Op.SET, "a", "{'n':'2 '}")));
+
+        assertThat(shard.source("a")).isEqualTo("{\"stock\":{\"berlin\":5},\"n\":1,\"stock.berlin\":-1}");
+    }
+
+    @Test
+    void aRejectedDocumentDecidesNoType() throws IOException {
+        List<Outcome> outcomes = shard.apply(
+                LogRecord.LATEST_RULES,
+                List.of(
+                        write(Op.UPSERT, "a", "{'n':1,'sizes':[8,'XL']}"),
+                        write(Op.UPSERT, "b", "{'first':1,'n':'many'}"),
+                        with(Conditions.Check.ABSENT, 0, write(Op.UPSERT, "a", "{'second':1}")),
+                        write(Op.UPSERT, "c", "{'third':[1,{'x':1}]}"),
+                        write(Op.UPSERT, "d", "{'fourth':1e999}"),
+                        write(Op.SET, "a", "{'fifth':'" + "x".repeat((1 << 20) - 20) + "'}")));
+
+        assertThat(outcomes).map(Outcome::isRefusal).containsExactly(false, true, true, true, true, true);
+        assertThat(shard.mapping().fields()).isEqualTo(Map.of("n", Field.DYNAMIC_LONG, "sizes", Field.DYNAMIC_TEXT));
+    }
+
+    @Test
+    void aNumberWithAHugeExponentIsComparedLikeAnyOther() throws IOException {
+        Write poison = with(Conditions.Check.NONE, Conditions.SKIP_NOOP, write(Op.SET, "a", "{'codes':[12e3456789012]}"));
+        shard.apply(write(Op.UPSERT, "a", "{'codes':['A7']}"));
+
+        assertThat(shard.apply(poison).kind()).isEqualTo(Outcome.Kind.REJECTED);
+        assertThat(shard.apply(LogRecord.FIRST_RULES, List.of(poison, poison)))
+                .map(Outcome::kind)
+                .containsExactly(Outcome.Kind.UPDATED, Outcome.Kind.NOOP);
+    }
+
+    @Test
+    void aWideDocumentGetsItsFieldsInSeveralCommands() throws IOException {
+        String members = IntStream.range(0, 9000).mapToObj(n -> "'a" + n + "':'x'").collect(Collectors.joining(","));
+
+        assertThat(shard.apply(write(Op.UPSERT, "a", "{'" + "語".repeat(320) + "':{" + members + "}}")))
+                .isEqualTo(Outcome.ACCEPTED);
+        assertThat(shard.mapping().fields()).hasSize(9001);
+    }
+
+    @Test
+    void aNameThatIsNotUtf8IsRejectedWhateverTheParserHasRead() throws IOException {
+        shard.apply(write(Op.UPSERT, "a", "{'n':1}"));
+
+        assertThat(shard.apply(Write.of(Op.UPSERT, "shop", "b", "{\"\u00ffn\":1}".getBytes(ISO_8859_1)))
+                        .reason())
+                .isEqualTo("a document must be UTF-8");
+    }
+
+    @Test
+    void aReplicasOwnTroubleIsNoVerdict() throws IOException {
+        shard.apply(write(Op.UPSERT, "a", "{'n':1}"));
+        shard.state = shard.state.apply(new Command.Put(
+                Map.of(), Map.of("indexes/shop", new byte[0], "fields/shop/m", new byte[] {-1, -1}), List.of()));
+
+        assertThatThrownBy(() -> shard.apply(write(Op.UPSERT, "b", "{'n':1}"))).isInstanceOf(Failure.class);
+        assertThat(shard.notes.rejections().count(0, null)).isZero();
+    }
+
+    @Test
+    void writesThatFoundNoRoomForFieldsAreRefusedAgainAfterThereIs() throws IOException {
+        Map<String, Field> wide = IntStream.range(0, Mapping.MAX_FIELDS)
+                .boxed()
+                .collect(Collectors.toMap(n -> "f" + n, n -> Field.of(FieldType.KEYWORD)));
+        for (int n = 1; n < Capacity.MAX_FIELDS / Mapping.MAX_FIELDS; n++) {
+            shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-" + n, wide));
+        }
+        wide.remove("f0");
+        shard.state = shard.state.apply(shard.mappings.extend(shard.state, "wide-0", wide));
+        List<Outcome> outcomes = shard.apply(
+                LogRecord.LATEST_RULES,
+                List.of(
+                        write(Op.UPSERT, "a", "{'last':1}"),
+                        write(Op.UPSERT, "b", "{'more':1}"),
+                        write(Op.UPSERT, "c", "{'last':1.5}"),
+                        write(Op.SET, "a", "{'more':1}")));
+        assertThat(outcomes).map(Outcome::isRefusal).containsExactly(false, true, false, true);
+        assertThat(outcomes.get(1).reason()).contains("400000 fields");
+        assertThatThrownBy(() -> shard.mappings.extend(shard.state, "shop", Map.of("x", Field.DYNAMIC_TEXT)))
+                .hasMessageContaining("400000 fields");
+
+        shard.state = shard.state.apply(
+                new Command.Put(Map.of(), Map.of(Names.RETIRED + "wide-0", Wire.encode(0L)), List.of()));
+        assertThat(shard.apply(write(Op.UPSERT, "d", "{'more':1}"))).isEqualTo(Outcome.ACCEPTED);
+        OneShard late = new OneShard();
+        late.state = shard.state;
+
+        assertThat(late.applyPage(shard.log)).map(Outcome::isRefusal).containsExactly(false, true, false, true, false);
+    }
+
+    @Test
+    void aBadFeedTakesLittleRoomAndLeavesWithTheLog() throws IOException {
+        int count = 5 * RejectionPage.POSITIONS;
+        shard.apply(write(Op.UPSERT, "a", "{'n':1}"));
+        shard.apply(
+                LogRecord.LATEST_RULES,
+                IntStream.range(0, count)
+                        .mapToObj(n -> write(Op.UPSERT, "id-" + n, "{'n':'bad " + n + "'}"))
+                        .toList());
+        shard.notes.save();
+        assertThat(shard.stored.values().stream()
+                        .mapToInt(document -> document.source().length)
+                        .sum())
+                .isLessThan(8000);
+
+        shard.notes = new Notes(shard, 0, count + 1);
+        RejectionLog reopened = shard.notes.rejections();
+        assertThat(reopened.count(0, null)).isEqualTo(count);
+        assertThat(reopened.count(10_001, "shop"::equals)).isEqualTo(count - 10_000);
+        assertThat(reopened.list(10_001, index -> true, 1))
+                .containsExactly(new Rejection(0, 10_001, "shop", null, "[n] needs a number"));
+
+        reopened.trim(6L * RejectionPage.POSITIONS);
+        shard.notes.save();
+        assertThat(shard.stored).containsOnlyKeys("shop/a");
+    }
+}

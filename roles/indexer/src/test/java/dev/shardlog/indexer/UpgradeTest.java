@@ -1,0 +1,82 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.Partition;
+import dev.shardlog.runtime.Wire;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas of 0.2.0 could each skip a sound write, for a reason of their own. */
+class UpgradeTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replicasThatDifferBecomeEqual(boolean logIsWhole) throws IOException {
+        Rig rig = new Rig(1, 1, 2);
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        AtomicBoolean upgraded = new AtomicBoolean();
+ rig.bucket.refuse(call -> !upgraded.get());
+        for (int replica = 1; replica <= 2; replica++) {
+            log.clear();
+            for (int n = 0; n <= replica + 1; n++) {
+                log.add(record(n, n == replica ? "skipped" : "{}"));
+            }
+            rig.restart("indexer-" + replica, new MemoryFolders());
+            rig.world.runFor(Duration.ofSeconds(4));
+            rig.nodes.get("indexer-" + replica).kill();
+            forgetLineage(rig.disks.get("indexer-" + replica));
+        }
+        log.replaceAll(old -> record(old.position(), "{}"));
+        log.add(record(log.size(), "{}"));
+        upgraded.set(true);
+        if (!logIsWhole) {
+            for (String name : List.of("indexer-1", "indexer-2")) {
+                rig.commit(new ConsumerCommand.Pass(name, 0, Map.of(0, 3L)));
+            }
+        }
+
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.restart("indexer-2", rig.disks.get("indexer-2"));
+        rig.world.runUntil(
+                Duration.ofSeconds(30),
+                rig.conditions,
+                () -> rig.conditions.values().stream()
+                        .allMatch(condition -> condition.ready() && condition.problems().isEmpty()));
+
+        assertThat(rig.await(rig.client.digest(0)).get("replicas"))
+                .map(replica -> replica.get("documents").intValue())
+                .containsExactly(logIsWhole ? 5 : 4, logIsWhole ? 5 : 4);
+        assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    private static LogRecord record(long position, String json) {
+        return new LogRecord(position, 0, Write.upsert("shop", "id-" + position, json), LogRecord.FIRST_RULES);
+    }
+
+    private static void forgetLineage(MemoryFolders disk) throws IOException {
+        var folder = disk.open(0);
+        if (List.of(folder.listAll()).contains(IndexWriter.WRITE_LOCK_NAME)) {
+            folder.deleteFile(IndexWriter.WRITE_LOCK_NAME);
+        }
+        try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig())) {
+            Map<String, String> data = new HashMap<>();
+            writer.getLiveCommitData().forEach(entry -> data.put(entry.getKey(), entry.getValue()));
+            assertThat(data.remove("lineage")).isEqualTo(IndexStore.FROM_LOG);
+            writer.setLiveCommitData(data.entrySet());
+        }
+    }
+}
