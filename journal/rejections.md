@@ -1,0 +1,24 @@
+# Keeping rejections
+
+**Problem.** A write that indexers refused after its ack left no trace after two minutes or a restart, and `add` on an absent id left none at all.
+
+| Option | Verdict |
+|---|---|
+| In the metadata | No. A bad feed would flood the one store that everything needs |
+| Back in the log | No. Every replica would write each, and a bad feed would double |
+| A note for each | No. A bad feed would cost as much as a good one |
+| **A note for each 8,192 positions, with ranges** | Chosen (b0c0dd5). Notes are committed and snapshotted with the positions. 40,960 bad writes take under 8 KB, and the log still has their ids |
+
+Deleting an index forgets its rejections, because a replica that replays the log after the mapping is gone cannot find them again.
+The warm-up turned out to send thousands of changes to absent products, which filled each node's log with warnings. It now keeps track of what exists.
+
+## Replicas that 0.2.0 split
+
+Jackson's table of names gave up by a random seed, and the indexer blamed the document. Parsers are now configured in one place (450e264), but old files stay different.
+
+| Option | Verdict |
+|---|---|
+| Every replica downloads the old snapshot | No. Starting would need the bucket, and the snapshot may be the copy that lost writes |
+| Always replay the log | No. It may be cleaned up, or take hours |
+| Compare digests at the last old record | Not built. It needs every replica up, and says only that they differ |
+| **Replay a short, whole log; otherwise follow the first new snapshot** | Chosen (b0c0dd5). The second makes replicas equal, but does not pick the one with more documents |
