@@ -3,6 +3,8 @@ package dev.shardlog.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import tools.jackson.databind.ObjectMapper;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -13,25 +15,23 @@ import tools.jackson.databind.json.JsonMapper;
 class CodecsTest {
     record Keyed(Map<String, String> values) {}
 
-    /** Names like these collide in Jackson's table, by a seed that each new parser factory draws. */
-    private static Keyed similarNames(String format) {
-        Map<String, String> values = new TreeMap<>();
-        for (int group = 0; group < 40; group++) {
-            for (int n = 0; n < 1000; n++) {
-                values.put(format.formatted(group, n), "x");
+    /** Such names collide in Jackson's table, by a seed that each factory draws and by what it has read before. */
+    @ParameterizedTest
+    @ValueSource(strings = {"customer_group_%d_price_%d", "fields/tenant-%d/attribute_%d"})
+    void manySimilarNamesAreRead(String format) {
+        for (int factory = 0; factory < 10; factory++) {
+            List<ObjectMapper> mappers =
+                    List.of(Codecs.mapper(Codecs.strictJson(2)).build(), Codecs.cbor().build());
+            for (int names : new int[] {100, 1000}) {
+                Map<String, String> values = new TreeMap<>();
+                for (int n = 0; n < 40 * names; n++) {
+                    values.put(format.formatted(n / names, n % names), "x");
+                }
+                Keyed sent = new Keyed(values);
+                mappers.forEach(mapper -> assertThat(mapper.readValue(mapper.writeValueAsBytes(sent), Keyed.class))
+                        .isEqualTo(sent));
             }
         }
-        return new Keyed(values);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"customer_group_%d_price_%d", "field/tenant-%d/attribute_%d"})
-    void manySimilarNamesAreRead(String format) {
-        Keyed names = similarNames(format);
-        JsonMapper json = Codecs.mapper(Codecs.strictJson(2)).build();
-
-        assertThat(Wire.decode(Wire.encode(names), Keyed.class)).isEqualTo(names);
-        assertThat(json.readValue(json.writeValueAsBytes(names), Keyed.class)).isEqualTo(names);
     }
 
     @ParameterizedTest
