@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -35,7 +34,7 @@ import java.util.concurrent.TimeUnit;
 final class DropFinisher {
     private static final Duration PATROL = Duration.ofSeconds(3);
     private static final Duration APPEND_PATIENCE = Duration.ofSeconds(2);
-    private static final int SWEPT_VALUES = 4096;
+    private static final int SWEPT_CHARS = 1 << 19;
 
     private final Access access;
     private final IndexClient.Log log;
@@ -139,15 +138,23 @@ final class DropFinisher {
     private void sweep(ClusterState state) {
         Map<String, Long> expected = new TreeMap<>();
         List<String> removals = new ArrayList<>();
-        state.values(Names.RETIRED).forEach((key, until) -> {
-            if (removals.size() < SWEPT_VALUES && isOver(Wire.decode(until.bytes(), Long.class))) {
-                String scope = key.substring(Names.RETIRED.length());
+        long chars = 0;
+        for (Map.Entry<String, Stored> retired : state.values(Names.RETIRED).entrySet()) {
+            if (chars < SWEPT_CHARS && isOver(Wire.decode(retired.getValue().bytes(), Long.class))) {
+                String scope = retired.getKey().substring(Names.RETIRED.length());
                 String guard = Mappings.INDEXES + scope;
-                expected.put(guard, requireNonNull(state.values().get(guard)).version());
-                removals.addAll(List.of(key, guard));
-                removals.addAll(Mappings.storedFields(state, scope).keySet());
+                expected.put(guard, state.versionOf(guard));
+                expected.put(retired.getKey(), retired.getValue().version());
+                // A mapping may be too large for one command. Without its guard, nobody reads what is left of it.
+                List<String> keys = new ArrayList<>(List.of(guard));
+                keys.addAll(Mappings.storedFields(state, scope).keySet());
+                keys.add(retired.getKey());
+                for (int i = 0; i < keys.size() && chars < SWEPT_CHARS; i++) {
+                    removals.add(keys.get(i));
+                    chars += keys.get(i).length() + 8;
+                }
             }
-        });
+        }
         if (!removals.isEmpty()) {
             access.loop.detach(access.metadata.commit(new Command.Put(expected, Map.of(), removals)));
         }

@@ -3,13 +3,13 @@ package dev.shardlog.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tools.jackson.databind.ObjectMapper;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.json.JsonMapper;
 
 class CodecsTest {
@@ -20,8 +20,8 @@ class CodecsTest {
     @ValueSource(strings = {"customer_group_%d_price_%d", "fields/tenant-%d/attribute_%d"})
     void manySimilarNamesAreRead(String format) {
         for (int factory = 0; factory < 10; factory++) {
-            List<ObjectMapper> mappers =
-                    List.of(Codecs.mapper(Codecs.strictJson(2)).build(), Codecs.cbor().build());
+            List<ObjectMapper> mappers = List.of(
+                    Codecs.mapper(Codecs.strictJson(2)).build(), Codecs.cbor().build());
             for (int names : new int[] {100, 1000}) {
                 Map<String, String> values = new TreeMap<>();
                 for (int n = 0; n < 40 * names; n++) {

@@ -3,11 +3,13 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -15,6 +17,7 @@ import dev.shardlog.query.Partition;
 import dev.shardlog.query.RejectionFinder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -55,6 +58,28 @@ class CapacityTest {
                     .isTrue();
         }
         assertThat(rig.document(refused, "a")).isNull();
+    }
+
+    @Test
+    void aMappingTooLargeForOneCommandLeavesTheMetadataInSeveral() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        String members =
+                IntStream.range(0, 4000).mapToObj(n -> "\"a" + n + "\":{}").collect(Collectors.joining(","));
+        rig.appendAll(List.of(Write.upsert("wide", "a", "{\"" + "語".repeat(500) + "\":{" + members + "}}")));
+        rig.await(rig.indexes.delete("wide", false));
+        rig.world.runFor(Limits.KEY_LIFETIME.minusSeconds(5));
+
+        for (int left = 4001; left > 0; ) {
+            int before = left;
+            rig.world.runUntil(
+                    Duration.ofSeconds(30),
+                    "a sweep",
+                    () -> rig.state.values("fields/").size() < before);
+            left = rig.state.values("fields/").size();
+            assertThat(1500L * (before - left)).isLessThan(MetadataProtocol.MAX_PATCH_BYTES);
+        }
+        assertThat(rig.state.values("retired/")).isEmpty();
+        assertThat(rig.state.values("indexes/")).isEmpty();
     }
 
     private static int rejected(Rig rig) {

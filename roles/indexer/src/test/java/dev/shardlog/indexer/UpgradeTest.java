@@ -2,19 +2,17 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Partition;
-import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +27,7 @@ class UpgradeTest {
         List<LogRecord> log = rig.log.getFirst();
         rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
         AtomicBoolean upgraded = new AtomicBoolean();
- rig.bucket.refuse(call -> !upgraded.get());
+        rig.bucket.refuse(call -> !upgraded.get());
         for (int replica = 1; replica <= 2; replica++) {
             log.clear();
             for (int n = 0; n <= replica + 1; n++) {
@@ -55,7 +53,8 @@ class UpgradeTest {
                 Duration.ofSeconds(30),
                 rig.conditions,
                 () -> rig.conditions.values().stream()
-                        .allMatch(condition -> condition.ready() && condition.problems().isEmpty()));
+                        .allMatch(condition ->
+                                condition.ready() && condition.problems().isEmpty()));
 
         assertThat(rig.await(rig.client.digest(0)).get("replicas"))
                 .map(replica -> replica.get("documents").intValue())

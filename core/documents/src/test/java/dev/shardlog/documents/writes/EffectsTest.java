@@ -33,7 +33,8 @@ class EffectsTest {
     }
 
     private static Write with(Conditions.Check check, int flags, Write write) {
-        return new Write(write.op(), write.index(), write.id(), write.doc(), new Conditions(check, 0, 0, flags).encode());
+        return new Write(
+                write.op(), write.index(), write.id(), write.doc(), new Conditions(check, 0, 0, flags).encode());
     }
 
     @ParameterizedTest
@@ -87,7 +88,8 @@ class EffectsTest {
 
     @Test
     void aNumberWithAHugeExponentIsComparedLikeAnyOther() throws IOException {
-        Write poison = with(Conditions.Check.NONE, Conditions.SKIP_NOOP, write(Op.SET, "a", "{'codes':[12e3456789012]}"));
+        Write poison =
+                with(Conditions.Check.NONE, Conditions.SKIP_NOOP, write(Op.SET, "a", "{'codes':[12e3456789012]}"));
         shard.apply(write(Op.UPSERT, "a", "{'codes':['A7']}"));
 
         assertThat(shard.apply(poison).kind()).isEqualTo(Outcome.Kind.REJECTED);
@@ -98,7 +100,8 @@ class EffectsTest {
 
     @Test
     void aWideDocumentGetsItsFieldsInSeveralCommands() throws IOException {
-        String members = IntStream.range(0, 9000).mapToObj(n -> "'a" + n + "':'x'").collect(Collectors.joining(","));
+        String members =
+                IntStream.range(0, 9000).mapToObj(n -> "'a" + n + "':'x'").collect(Collectors.joining(","));
 
         assertThat(shard.apply(write(Op.UPSERT, "a", "{'" + "語".repeat(320) + "':{" + members + "}}")))
                 .isEqualTo(Outcome.ACCEPTED);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.documents.mapping.Mapping;
@@ -55,7 +56,7 @@ final class OneShard implements Documents {
             }
             shard.plan(page.subList(outcomes.size(), page.size()));
             Command.Put proposal = effects.proposal();
-            Invariants.require(Wire.encode(proposal).length < (4 << 20), "a command fits");
+            Invariants.require(Wire.encode(proposal).length < MetadataProtocol.MAX_PATCH_BYTES, "a command fits");
             state = state.apply(proposal);
             commits++;
         }
@@ -86,8 +87,8 @@ final class OneShard implements Documents {
     @Override
     public void purge(int shard, String scope, long beforeMicros) {
         stored.entrySet()
-                .removeIf(entry ->
-                        entry.getKey().startsWith(scope + "/") && entry.getValue().seqNo() < beforeMicros);
+                .removeIf(entry -> entry.getKey().startsWith(scope + "/")
+                        && entry.getValue().seqNo() < beforeMicros);
     }
 
     @Override

@@ -82,8 +82,9 @@ class GatewayFuzzTest {
         startIndexer("indexer-2", 16 << 10);
         assertReplicasAgree();
         rounds();
-        world.runUntil(Duration.ofMinutes(6), "a snapshot", () -> !bucket.objects().isEmpty());
- world.runFor(Duration.ofSeconds(2));
+        world.runUntil(
+                Duration.ofMinutes(6), "a snapshot", () -> !bucket.objects().isEmpty());
+        world.runFor(Duration.ofSeconds(2));
         startIndexer("indexer-1", 1 << 20);
         rounds();
         assertReplicasAgree();
@@ -104,7 +105,8 @@ class GatewayFuzzTest {
             String index = odd.oneOf(INDEXES);
             switch (world.random().nextInt(20)) {
                 case 0 -> send("DELETE /short-lived", "");
-                case 1 -> send("PUT /" + index + "/_mapping", "{\"properties\":{" + odd.name() + ":{\"type\":\"long\"}}}");
+                case 1 ->
+                    send("PUT /" + index + "/_mapping", "{\"properties\":{" + odd.name() + ":{\"type\":\"long\"}}}");
                 case 2 -> send("POST /" + index + "/_mget", "{\"ids\":[" + odd.id() + "]}");
                 case 3, 4, 5, 6 -> send("POST /" + index + "/_bulk?refresh=true", several(this::action, ""));
                 case 7, 8, 9, 10, 11, 12, 13 -> append(index);
@@ -116,7 +118,8 @@ class GatewayFuzzTest {
     private String action() {
         String op = odd.oneOf(List.of("index", "create", "update", "update"));
         String body = op.equals("update")
-                ? "{\"doc\":" + odd.document() + ",\"doc_as_upsert\":" + world.random().nextBoolean() + "}"
+                ? "{\"doc\":" + odd.document() + ",\"doc_as_upsert\":"
+                        + world.random().nextBoolean() + "}"
                 : odd.document();
         return "{\"" + op + "\":{\"_id\":" + odd.id() + "}}\n" + body + "\n";
     }
@@ -125,7 +128,9 @@ class GatewayFuzzTest {
         String writes = several(
                 () -> {
                     String op = odd.oneOf(List.of("upsert", "upsert", "set", "set", "add", "add", "delete"));
-                    String doc = op.equals("delete") ? "" : ",\"doc\":" + (op.equals("add") ? odd.amounts() : odd.document());
+                    String doc = op.equals("delete")
+                            ? ""
+                            : ",\"doc\":" + (op.equals("add") ? odd.amounts() : odd.document());
                     return "{\"op\":\"" + op + "\",\"id\":" + odd.id() + doc + "}";
                 },
                 ",");
@@ -135,7 +140,8 @@ class GatewayFuzzTest {
                         "{\"producer\":" + producer + ",\"sequence\":1,\"writes\":[" + writes + "]}")
                 .path("acks");
         if (acks.isArray() && index.startsWith("d")) {
-            JsonNode refusals = send("POST /_log/_rejections", "{\"acks\":" + acks + "}").get("rejected");
+            JsonNode refusals =
+                    send("POST /_log/_rejections", "{\"acks\":" + acks + "}").get("rejected");
             applied += acks.size() - refusals.size();
             for (JsonNode refusal : refusals) {
                 JsonNode ack = acks.get(refusal.get("ack").intValue());
@@ -159,7 +165,10 @@ class GatewayFuzzTest {
     private JsonNode send(String route, String body) {
         String[] words = route.split(" ", 2);
         HttpServer.Reply reply = world.await(gateway.answer(new HttpServer.Call(
-                words[0], words[1], new DefaultHttpHeaders().set("Authorization", "Bearer fuzz"), body.getBytes(UTF_8))));
+                words[0],
+                words[1],
+                new DefaultHttpHeaders().set("Authorization", "Bearer fuzz"),
+                body.getBytes(UTF_8))));
         String answer = new String(reply.body(), UTF_8);
         String exchange = "%s %.600s gave %.600s".formatted(route, body, answer);
         assertThat(reply.status()).as(exchange).isLessThan(500);
@@ -184,7 +193,12 @@ class GatewayFuzzTest {
         MetadataClient metadata = metadataOf(node);
         Backend backend = new ForgetfulBackend(node);
         var _ = new Writer(
-                node, node.network(), metadata, join(node, metadata, Role.WRITER), name -> backend, WriterTuning.DEFAULT);
+                node,
+                node.network(),
+                metadata,
+                join(node, metadata, Role.WRITER),
+                name -> backend,
+                WriterTuning.DEFAULT);
         gateway = Gateway.connect(node, node.network(), metadata, name -> backend, "writer", "fuzz");
     }
 
@@ -223,6 +237,7 @@ class GatewayFuzzTest {
     }
 
     private static Membership join(SimNode node, MetadataClient metadata, Role role) {
-        return new Membership(node, metadata, new Member(node.name(), role, "", "", node.address(), "", 0, Liveness.UP));
+        return new Membership(
+                node, metadata, new Member(node.name(), role, "", "", node.address(), "", 0, Liveness.UP));
     }
 }

@@ -8,20 +8,86 @@ import java.util.stream.Stream;
 
 /** Draws JSON text with the Unicode, numbers, names and shapes that have broken parsers and indexes. */
 final class OddInput {
-    private static final List<String> NAMES = List.of("a", "b", "c", "n", "a.b", "a.b.c", "b.n", "price", "t", "t.keyword");
+    private static final List<String> NAMES =
+            List.of("a", "b", "c", "n", "a.b", "a.b.c", "b.n", "price", "t", "t.keyword");
     private static final List<String> ODD_NAMES = List.of(
-            "", " ", ".", "a.", ".a", "a..b", "_id", "_source.x", "é", "e\\u0301", "\\u0061", "a\\u0000", "\\u0000a", "😀",
-            "\\ud83d", "\\ude00x", "\\ud83d\\ude00", "\\ufffd", "\\uffff", "a/b", "a#1", "*", "\\\"", "price.", "until",
-            "x".repeat(513), "語".repeat(500), "a.".repeat(19) + "z", "d.".repeat(30) + "z");
+            "",
+            " ",
+            ".",
+            "a.",
+            ".a",
+            "a..b",
+            "_id",
+            "_source.x",
+            "é",
+            "e\\u0301",
+            "\\u0061",
+            "a\\u0000",
+            "\\u0000a",
+            "😀",
+            "\\ud83d",
+            "\\ude00x",
+            "\\ud83d\\ude00",
+            "\\ufffd",
+            "\\uffff",
+            "a/b",
+            "a#1",
+            "*",
+            "\\\"",
+            "price.",
+            "until",
+            "x".repeat(513),
+            "語".repeat(500),
+            "a.".repeat(19) + "z",
+            "d.".repeat(30) + "z");
     private static final List<String> NUMBERS = List.of(
-            "0", "-0", "-0.0", "1", "24", "24.99", "24.0", "1e3", "1E-400", "1e308", "1e309", "12e3456789012", "1e-2147483648",
-            "0e99999999999", "1e1000", "1e-1000", "9007199254740993", "9223372036854775807", "-9223372036854775808",
-            "9223372036854775808", "9".repeat(999), "0." + "3".repeat(990), "4.9e-324");
+            "0",
+            "-0",
+            "-0.0",
+            "1",
+            "24",
+            "24.99",
+            "24.0",
+            "1e3",
+            "1E-400",
+            "1e308",
+            "1e309",
+            "12e3456789012",
+            "1e-2147483648",
+            "0e99999999999",
+            "1e1000",
+            "1e-1000",
+            "9007199254740993",
+            "9223372036854775807",
+            "-9223372036854775808",
+            "9223372036854775808",
+            "9".repeat(999),
+            "0." + "3".repeat(990),
+            "4.9e-324");
     private static final List<String> TEXTS = List.of(
-            "", " ", "oak lamp", "true", "7", " 19.99 ", "NaN", "-Infinity", "١٢", "2027-01-05", "2027-02-30", "0000-01",
-            "9999-12-31T23:59:59.999999999+18:00", "oak \\ud83d", "\\ude00\\ud83d", "\\u0000", "İß😀\\u200d", "\\\\\\\"}",
-            "\\ud83d".repeat(11_000), "é".repeat(17_000), "a".repeat(300));
-    private static final List<String> IDS = List.of("1", "2", "3", "4", "5", "é", "a/b", "😀", "\\u0000", "x".repeat(512));
+            "",
+            " ",
+            "oak lamp",
+            "true",
+            "7",
+            " 19.99 ",
+            "NaN",
+            "-Infinity",
+            "١٢",
+            "2027-01-05",
+            "2027-02-30",
+            "0000-01",
+            "9999-12-31T23:59:59.999999999+18:00",
+            "oak \\ud83d",
+            "\\ude00\\ud83d",
+            "\\u0000",
+            "İß😀\\u200d",
+            "\\\\\\\"}",
+            "\\ud83d".repeat(11_000),
+            "é".repeat(17_000),
+            "a".repeat(300));
+    private static final List<String> IDS =
+            List.of("1", "2", "3", "4", "5", "é", "a/b", "😀", "\\u0000", "x".repeat(512));
 
     private final RandomGenerator random;
 
@@ -38,11 +104,12 @@ final class OddInput {
     }
 
     String name() {
-        return quoted(switch (random.nextInt(12)) {
-            case 0 -> oneOf(ODD_NAMES);
-            case 1, 2 -> "group_" + random.nextInt(6) + "_price_" + random.nextInt(20);
-            default -> oneOf(NAMES);
-        });
+        return quoted(
+                switch (random.nextInt(12)) {
+                    case 0 -> oneOf(ODD_NAMES);
+                    case 1, 2 -> "group_" + random.nextInt(6) + "_price_" + random.nextInt(20);
+                    default -> oneOf(NAMES);
+                });
     }
 
     String scalar() {
@@ -89,8 +156,15 @@ final class OddInput {
     String search() {
         String field = name();
         String query = oneOf(List.of(
-                "{'term':{F:V}}", "{'match':{F:V}}", "{'terms':{F:[V,1]}}", "{'range':{F:{'gt':V}}}", "{'range':{F:{'lte':V}}}",
-                "{'exists':{'field':F}}", "{'prefix':{F:V}}", "{'match_phrase':{F:V}}", "{'multi_match':{'query':V}}"));
+                "{'term':{F:V}}",
+                "{'match':{F:V}}",
+                "{'terms':{F:[V,1]}}",
+                "{'range':{F:{'gt':V}}}",
+                "{'range':{F:{'lte':V}}}",
+                "{'exists':{'field':F}}",
+                "{'prefix':{F:V}}",
+                "{'match_phrase':{F:V}}",
+                "{'multi_match':{'query':V}}"));
         String rest = oneOf(List.of(
                 "'size':3",
                 "'sort':{F:'desc'}",
