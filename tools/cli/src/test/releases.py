@@ -5,6 +5,7 @@
 
 Run it once for each release, with that release's launcher. The nodes are killed, so their files end as after a crash.
 """
+
 import json
 import os
 import signal
@@ -27,19 +28,34 @@ def run(*words):
 
 def call(method, path, body=None):
     text = body if isinstance(body, str) or body is None else json.dumps(body, separators=(",", ":"))
-    request = urllib.request.Request(f"http://127.0.0.1:{port}{path}", text and text.encode(), method=method,
-                                     headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"})
+    request = urllib.request.Request(
+        f"http://127.0.0.1:{port}{path}",
+        text and text.encode(),
+        method=method,
+        headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+    )
     with urllib.request.urlopen(request) as answer:
         return json.load(answer)
 
 
 def append(sequence):
-    writes = [{"op": "upsert", "id": f"p{sequence}-{n}", "doc": {"title": f"oak desk {n}", "price": n + 0.5, "stock": n}}
-              for n in range(12)]
-    writes += [{"op": "add", "id": "p1-0", "doc": {"stock": 1}}, {"op": "set", "id": "p1-1", "doc": {"price": sequence}},
-               {"op": "delete", "id": f"p{sequence}-11"}, {"op": "upsert", "id": "rejected", "doc": {"stock": "many"}}]
+    writes = [
+        {"op": "upsert", "id": f"p{sequence}-{n}", "doc": {"title": f"oak desk {n}", "price": n + 0.5, "stock": n}}
+        for n in range(12)
+    ]
+    writes += [
+        {"op": "add", "id": "p1-0", "doc": {"stock": 1}},
+        {"op": "set", "id": "p1-1", "doc": {"price": sequence}},
+        {"op": "delete", "id": f"p{sequence}-11"},
+        {"op": "upsert", "id": "rejected", "doc": {"stock": "many"}},
+    ]
     request = {"producer": producer, "sequence": sequence, "writes": writes}
-    return {"method": "POST", "path": "/products/_append", "body": request, "answer": call("POST", "/products/_append", request)}
+    return {
+        "method": "POST",
+        "path": "/products/_append",
+        "body": request,
+        "answer": call("POST", "/products/_append", request),
+    }
 
 
 def await_snapshots():
@@ -67,15 +83,34 @@ try:
     run("switch", "--to", "brokers", "--shards", "0")
     expected = [append(3)]
     call("POST", "/_refresh")
-    search = {"size": 100, "sort": ["stock", "price", "_id"], "version": True, "query": {"match": {"title": "oak"}},
-              "aggs": {"stock": {"sum": {"field": "stock"}}}}
-    reads = [("POST", "/shop/_search?filter_path=hits,aggregations", search), ("GET", "/_mapping", None), ("GET", "/_alias", None),
-             ("GET", "/shop/_doc/p1-0", None), ("GET", "/_log/history", None)]
-    expected += [{"method": method, "path": path, "body": body, "answer": call(method, path, body)} for method, path, body in reads]
+    search = {
+        "size": 100,
+        "sort": ["stock", "price", "_id"],
+        "version": True,
+        "query": {"match": {"title": "oak"}},
+        "aggs": {"stock": {"sum": {"field": "stock"}}},
+    }
+    reads = [
+        ("POST", "/shop/_search?filter_path=hits,aggregations", search),
+        ("GET", "/_mapping", None),
+        ("GET", "/_alias", None),
+        ("GET", "/shop/_doc/p1-0", None),
+        ("GET", "/_log/history", None),
+    ]
+    expected += [
+        {"method": method, "path": path, "body": body, "answer": call(method, path, body)}
+        for method, path, body in reads
+    ]
     for shard in range(2):
         start = 0
         while records := call("GET", path := f"/_log/shards/{shard}/records?from={start}")["records"]:
-            expected.append({"method": "GET", "path": f"{path}&limit={len(records)}&filter_path=records", "answer": {"records": records}})
+            expected.append(
+                {
+                    "method": "GET",
+                    "path": f"{path}&limit={len(records)}&filter_path=records",
+                    "answer": {"records": records},
+                }
+            )
             start += len(records)
 finally:
     for node in json.loads((folder / "cluster.json").read_text())["nodes"]:

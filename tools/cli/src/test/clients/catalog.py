@@ -1,4 +1,5 @@
 """Uses the official Python client as a retail team would. StockClientsTest runs it; see there for the protocol."""
+
 import os
 import select
 import sys
@@ -9,7 +10,9 @@ BATCH = 200
 client = OpenSearch([sys.argv[1]], http_auth=("python", os.environ["SHARDLOG_TOKEN"]), http_compress=True, timeout=90)
 
 assert client.ping() and client.info()["version"]["number"]
-client.indices.create("python-1", {"mappings": {"properties": {"title": {"type": "text"}, "brand": {"type": "keyword"}}}})
+client.indices.create(
+    "python-1", {"mappings": {"properties": {"title": {"type": "text"}, "brand": {"type": "keyword"}}}}
+)
 client.indices.put_alias("python-1", "python")
 
 loaded = 0
