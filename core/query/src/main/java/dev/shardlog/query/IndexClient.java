@@ -165,7 +165,7 @@ public final class IndexClient {
             Field known = mapping.fields().get(field.getKey());
             if (known == null) {
                 added++;
-            } else if (!known.equals(field.getValue())) {
+            } else if (!known.satisfies(field.getValue())) {
                 throw Failure.invalid("mapper [" + field.getKey() + "] cannot be changed"
                         + (known.type() == field.getValue().type()
                                 ? ", not even by a new multi-field; add a field, or load a new index and swap an alias"

@@ -20,8 +20,6 @@ import java.util.stream.Stream;
 
 /** Changes to indexes and aliases, each checked against those before it, that become one atomic command. */
 public final class NameChange {
-    static final int MAX_INDEXES = 1000;
-
     private static final int LISTED = 3;
 
     private final ClusterState state;
@@ -47,9 +45,6 @@ public final class NameChange {
         }
         if (Names.isIndex(state, index)) {
             throw Failure.invalid("index [" + index + "] already exists").as("resource_already_exists_exception");
-        }
-        if (state.values(Mappings.INDEXES).size() - state.values(Names.RETIRED).size() >= MAX_INDEXES) {
-            throw Failure.invalid("the cluster has " + MAX_INDEXES + " indexes, which is the limit");
         }
         writes.putAll(mappings.extend(state, scope, fields).writes());
         created.add(index);
