@@ -20,3 +20,5 @@ The other official clients were not checked.
 
 The wait for a replica, and for `refresh`, ends at the same 8 s. It used to last 60 s, after which the answer was a 503 for a write that was
 known to be durable, and the clients' own timeouts came first anyway. A bulk load whose replicas lag by more than 8 s now needs `timeout`.
+
+`ActionsTest` fails if the status is a 503 again, and `DoubtTest` if a later refusal is taken to cover an earlier copy.

@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Command;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -101,6 +105,21 @@ class AliasesTest {
         List<Write> claims = served.look(FakeCluster::logged);
         assertThat(claims).hasSize(2);
         assertThat(claims.getLast().doc()).isEqualTo(claims.getFirst().doc());
+    }
+
+    @Test
+    void anAliasThatWasStoredWithNoVersionIsNewsToEverySender() {
+        served.change(cluster ->
+                cluster.apply(new Command.Put(Map.of(), Map.of(), List.of("aliases-version", "former/live"))));
+        AliasHistory history = new AliasHistory();
+        Aliases stored = served.look(cluster -> history.of(cluster.state));
+        served.send("POST", "/_aliases", SWAP);
+        Aliases swapped = served.look(cluster -> history.of(cluster.state));
+
+        assertThat(stored.version()).isGreaterThan(Aliases.NONE.version()).isLessThan(swapped.version());
+        assertThat(stored.indexOf("live")).isEqualTo("shop-1");
+        assertThat(swapped.indexOf("live")).isEqualTo("shop-2");
+        assertThat(swapped.indexAt("live", stored.version())).isEqualTo("shop-1");
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Scripted meetings of a write and a change of its alias. */
@@ -170,6 +171,26 @@ class AliasWritesTest {
 
         assertThatThrownBy(() -> append(second, 1, one)).hasMessageContaining("later sequence");
         assertThat(indexesOf(one, acks)).containsOnly("old");
+    }
+
+    @Test
+    void aResendThatIsOlderThanItsAliasRemembersIsRefused() {
+        scene.change(creating("first").andThen(pointing("first")));
+        List<Write> one = writes.stream()
+                .filter(write -> Stream.of("old", "new")
+                        .allMatch(index ->
+                                write.to(index).shard(6) != write.to("first").shard(6)))
+                .limit(1)
+                .toList();
+        List<Ack> acks = append(first, 1, one);
+        for (int swap = 0; swap < 100; swap++) {
+            scene.change(pointing(swap % 2 == 0 ? "old" : "new"));
+        }
+        assertThat(append(second, 1, one)).isEqualTo(acks);
+
+        scene.change(pointing("old"));
+        assertThatThrownBy(() -> append(second, 1, one)).hasMessageContaining("other content");
+        assertThat(indexesOf(one, acks)).containsOnly("first");
     }
 
     @Test
