@@ -232,6 +232,22 @@ class BrokerDamageTest {
         assertAllHold(writer, 30);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"receipts-a", "0000000000000001.blocks.draft"})
+    void blocksUnderANameThatIsOverwrittenOrDeletedAreRescued(String name) {
+        TestAppender writer = endedInClosedFiles();
+        SimDisk disk = scene.brokers.disk("A");
+        String file = scene.placesOf("A", block(writer, 0)).getFirst().file();
+        if (name.startsWith("receipts")) {
+            disk.overwrite(file, 0, new byte[Disk.SECTOR_BYTES]);
+        }
+        disk.open(name);
+        disk.swapFiles(file, name);
+        files("B", ".blocks").forEach(scene.brokers.disk("B")::loseFile);
+        restartWithEmptyDisk("C");
+        assertAllHold(writer, 30);
+    }
+
     @Test
     void aBlockWithNoSoundCopyIsNamedAndThoseBehindItAreStillCopied() {
         TestAppender writer = endedInClosedFiles();

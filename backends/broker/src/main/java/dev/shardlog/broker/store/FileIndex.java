@@ -46,12 +46,6 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
         new FileIndex(id, 0, false, List.of()).writeHeader(out, file, 0);
     }
 
-    /** Whether a file of another name starts as a data file does. */
-    static boolean isDataFile(Disk.File file) throws IOException {
-        ByteBuffer start = ByteBuffer.allocate(Bytes.CRC_BYTES + Integer.BYTES);
-        return file.salvage(0, start) && start.getInt(Bytes.CRC_BYTES) == MAGIC;
-    }
-
     /** Returns null if the header is damaged, or was never written. */
     static @Nullable Header header(PageReader in, Disk.File file, long id) throws IOException {
         ByteBuffer header = ByteBuffer.wrap(in.read(file, 0, HEADER_BYTES, 0)).position(Bytes.CRC_BYTES);

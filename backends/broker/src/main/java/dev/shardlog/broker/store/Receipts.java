@@ -4,7 +4,6 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Wire;
@@ -192,7 +191,8 @@ public final class Receipts {
     /** If a data file has come to bear a receipt's name, it gets the name of {@code id} rather than be overwritten. */
     static boolean rescueBlocks(Disk disk, String name, long id) throws IOException {
         try (Disk.File file = disk.open(name)) {
-            boolean holdsBlocks = FileIndex.isDataFile(file);
+            // A data file's header may be damaged too, so its size is the only sign.
+            boolean holdsBlocks = file.size() > FileFrames.FIRST_AT && soundBytes(file) == null;
             if (holdsBlocks) {
                 disk.rename(name, DataFile.nameOf(id));
                 disk.syncFolder();
@@ -214,23 +214,31 @@ public final class Receipts {
                         .toList());
     }
 
-    /** Gives what each sound file says. */
+    /** Gives what each sound file says. Files that are all damaged still say that the disk is not an empty one. */
     private List<Contents> load() throws IOException {
         List<Contents> found = new ArrayList<>();
         for (String name : namesOn(disk)) {
             try (Disk.File file = disk.open(name)) {
-                byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
-                file.read(0, ByteBuffer.wrap(bytes));
-                if (bytes.length == 0) {
-                    found.add(Contents.NOTHING);
-                } else if (bytes.length > Bytes.CRC_BYTES && Bytes.isIntact(bytes)) {
-                    found.add(Wire.decode(Arrays.copyOfRange(bytes, Bytes.CRC_BYTES, bytes.length), Contents.class));
+                byte[] bytes = soundBytes(file);
+                if (bytes != null) {
+                    found.add(
+                            bytes.length == 0
+                                    ? Contents.NOTHING
+                                    : Wire.decode(
+                                            Arrays.copyOfRange(bytes, Bytes.CRC_BYTES, bytes.length), Contents.class));
                 }
-            } catch (Failure unreadable) {
-                // Like one that fails its checksum, it says nothing, and is about to be replaced.
             }
         }
-        return found;
+        return found.isEmpty() && !namesOn(disk).isEmpty() ? List.of(Contents.NOTHING) : found;
+    }
+
+    /** Returns null unless the file is a sound receipt. */
+    private static byte @Nullable [] soundBytes(Disk.File file) throws IOException {
+        byte[] bytes = new byte[(int) Math.min(file.size(), MAX_BYTES)];
+        return file.salvage(0, ByteBuffer.wrap(bytes))
+                        && (bytes.length == 0 || (bytes.length > Bytes.CRC_BYTES && Bytes.isIntact(bytes)))
+                ? bytes
+                : null;
     }
 
     /** Each is replaced whole: a file that a crash left empty would say that the disk has lost nothing. */

@@ -52,18 +52,29 @@ final class Startup {
             if (!parts.matches()) {
                 continue;
             }
-            if (parts.group(2) != null) {
-                disk.delete(name);
-                continue;
-            }
             long id = HexFormat.fromHexDigitsToLong(parts.group(1));
-            try (Disk.File file = disk.open(name)) {
+            if (parts.group(2) != null) {
+                if (!isAnotherFile(name, id)) {
+                    disk.delete(name);
+                    continue;
+                }
+                disk.rename(name, DataFile.nameOf(id));
+            }
+            try (Disk.File file = disk.open(DataFile.nameOf(id))) {
                 FileIndex index = FileIndex.read(in, file, id);
                 found.add(index == null ? scan(file, id) : new Found(index, file.size(), null));
             }
         }
         disk.syncFolder();
         return found;
+    }
+
+    /** Whether a draft has swapped names with a file that counts. */
+    private boolean isAnotherFile(String draft, long id) throws IOException {
+        try (Disk.File file = disk.open(draft)) {
+            FileIndex.Header header = FileIndex.header(in, file, id);
+            return header != null && header.id() != id;
+        }
     }
 
     private static List<String> list(Disk disk, long unusedId) throws IOException {
