@@ -38,7 +38,7 @@ The first seeds with rot found a broker stopping when a spare file had gone miss
 2,000 seeds at `812fa61`, two waited for two "empty" disks of which only one had been emptied. The first guess was that a new disk's mark took two syncs to clear, and
 early restarts kept it. That was a fault, and is mended, but the symptom came back in another seed: a broker that held no block and had both receipts
 damaged took itself for emptied. Damaged receipts now count as a sign of a used disk. Four more of 2,000 seeds lost a last copy when a data file had
-swapped names with a receipt and was overwritten, because it was known only by its header. It is now known by its size.
+swapped names with a receipt and was overwritten, because it was known only by its header. It is now known by its size. Seeds 0 to 2,039 with rot passed at `1d2318a`.
 
 These guards were removed, the later rows several at a time:
 
