@@ -21,4 +21,7 @@ Jackson's table of names gave up by a random seed, and the indexer blamed the do
 | Every replica downloads the old snapshot | No. Starting would need the bucket, and the snapshot may be the copy that lost writes |
 | Always replay the log | No. It may be cleaned up, or take hours |
 | Compare digests at the last old record | Not built. It needs every replica up, and says only that they differ |
-| **Replay a short, whole log; otherwise follow the first new snapshot** | Chosen (b0c0dd5). The second makes replicas equal, but does not pick the one with more documents |
+| **Replay a short, whole log; otherwise follow the first new snapshot** | Chosen (b0c0dd5). The second makes replicas equal, but cannot bring back what the chosen one skipped |
+
+Tried on a cluster that 0.2.0 had really split, with its log cleaned up: replicas of 46 and 44 documents both ended with 44. So a replica that has more documents at the
+snapshot's positions now replaces it. That works only while nothing is written, and chooses by partition, not by document.

@@ -19,13 +19,15 @@ import org.slf4j.LoggerFactory;
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
  * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one
  * @param lineage that of its files; null if an earlier release uploaded it
+ * @param documents how many its files hold, for choosing between two lineages
  */
 record Snapshot(
         String uploader,
         String manifest,
         long[] positions,
         boolean damaged,
-        @Nullable String lineage) {
+        @Nullable String lineage,
+        long documents) {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
@@ -56,7 +58,7 @@ record Snapshot(
     }
 
     private Snapshot asDamaged() {
-        return new Snapshot(uploader, manifest, positions, true, lineage);
+        return new Snapshot(uploader, manifest, positions, true, lineage, documents);
     }
 
     /** Says that an object is absent or wrong, which is also how a snapshot looks once a newer one has replaced it. */

@@ -203,7 +203,8 @@ final class Snapshots {
     }
 
     private CompletableFuture<ClusterState> publish(Upload upload, IndexStore.Pin pin, String lineage, long replaces) {
-        Snapshot next = new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false, lineage);
+        Snapshot next =
+                new Snapshot(around.name(), upload.manifestKey(), pin.positions(), false, lineage, pin.documents());
         lastUploadBytes = upload.totalBytes();
         return upload.run().thenCompose(stored -> around.metadata().commit(next.replacing(partition, replaces)));
     }

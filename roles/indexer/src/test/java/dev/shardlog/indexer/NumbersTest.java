@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -103,6 +104,20 @@ class NumbersTest {
 
         assertThat(ids(rig.search("p-*", "{\"sort\":\"price\"}"))).containsExactly("1", "2", "3", "4");
         assertThat(sum(rig, "p-*")).isEqualTo(70.75);
+    }
+
+    @Test
+    void theTypeThatADynamicNumberShowsMayBeDeclaredAgain() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.append(Write.upsert("shop", "a", "{\"n\":1,\"price\":1.5}"));
+        rig.refresh("shop");
+        String shown = "{\"properties\":{\"n\":{\"type\":\"long\"},\"price\":{\"type\":\"double\"}}}";
+
+        assertThat(rig.await(rig.indexes.mapping("shop")).at("/shop/mappings")).isEqualTo(Rig.JSON.readTree(shown));
+        assertThat(rig.await(rig.indexes.extend("shop", shown.getBytes(UTF_8)))
+                        .get("acknowledged")
+                        .booleanValue())
+                .isTrue();
     }
 
     private static List<String> ids(JsonNode answer) {

@@ -31,7 +31,7 @@ class UpgradeTest {
         for (int replica = 1; replica <= 2; replica++) {
             log.clear();
             for (int n = 0; n <= replica + 1; n++) {
-                log.add(record(n, n == replica ? "skipped" : "{}"));
+                log.add(record(n, n == replica || n == 2 ? "skipped" : "{}"));
             }
             rig.restart("indexer-" + replica, new MemoryFolders());
             rig.world.runFor(Duration.ofSeconds(4));

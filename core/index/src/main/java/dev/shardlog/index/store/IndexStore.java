@@ -2,6 +2,7 @@ package dev.shardlog.index.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.segment.QuickCodec;
 import dev.shardlog.query.Partition;
@@ -31,6 +32,7 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.SearcherFactory;
 import org.apache.lucene.search.SearcherManager;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,10 @@ public final class IndexStore {
     private static final long LEAST_DRAFT_BYTES = 1 << 20;
 
     /** A commit whose files stay until {@link #unpin}. */
-    public record Pin(IndexCommit commit, long[] positions, List<IndexFiles.Identity> files) {}
+    public record Pin(IndexCommit commit, long[] positions, long documents, List<IndexFiles.Identity> files) {}
+
+    /** How many documents there are at some positions. */
+    public record Tally(long[] positions, long documents) {}
 
     private final CheckedFolder folder;
     private final String owner;
@@ -61,6 +66,7 @@ public final class IndexStore {
     private final SearcherManager views;
     private final long bufferBytes;
     private long[] positions;
+    private volatile Tally tally;
 
     /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
     private boolean torn;
@@ -94,6 +100,7 @@ public final class IndexStore {
                         .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
         try {
             this.views = new SearcherManager(writer, new Filtering());
+            this.tally = count(views, positions, !lineage.equals(FROM_LOG));
         } catch (IOException | RuntimeException unreadable) {
             // The writer's lock would keep the folder from being opened again.
             IOUtils.closeWhileHandlingException(writer, folder);
@@ -148,6 +155,22 @@ public final class IndexStore {
         return lineage;
     }
 
+    /** As of the last batch. Any thread may call. */
+    public Tally tally() {
+        return tally;
+    }
+
+    /** @param counted whether to count the notes and leave them out, which only files that are compared pay for */
+    private static Tally count(SearcherManager views, long[] positions, boolean counted) throws IOException {
+        IndexSearcher view = views.acquire();
+        try {
+            int notes = counted ? view.count(new TermQuery(new Term(Schema.INDEX, Notes.INDEX))) : 0;
+            return new Tally(positions, view.getIndexReader().numDocs() - notes);
+        } finally {
+            release(view);
+        }
+    }
+
     /** Whether an earlier release wrote the commit that was opened. */
     public boolean isInherited() {
         return inherited;
@@ -197,6 +220,7 @@ public final class IndexStore {
         }
         views.maybeRefreshBlocking();
         positions = batch.positions();
+        tally = count(views, positions, !lineage.equals(FROM_LOG));
         torn = false;
     }
 
@@ -218,7 +242,7 @@ public final class IndexStore {
         for (String name : new TreeSet<>(commit.getFileNames())) {
             files.add(IndexFiles.identify(folder, name));
         }
-        return new Pin(commit, positions, files);
+        return new Pin(commit, positions, tally.documents(), files);
     }
 
     public void unpin(Pin pin) throws IOException {
