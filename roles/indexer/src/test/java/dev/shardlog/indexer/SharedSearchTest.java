@@ -93,7 +93,8 @@ class SharedSearchTest {
 
     private void fillSegments() {
         rig.create("shop", "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"double\"}}");
-        for (int refresh = 0; refresh < 5; refresh++) {
+        // A round makes one or two segments in each partition, and ten would be merged.
+        for (int refresh = 0; refresh < 4; refresh++) {
             for (int write = 0; write < 1500; write++) {
                 String brand = random.nextInt(9) == 0 ? "null" : "\"b" + random.nextInt(20) + "\"";
                 rig.append(Write.upsert(
