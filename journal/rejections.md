@@ -23,5 +23,11 @@ Jackson's table of names gave up by a random seed, and the indexer blamed the do
 | Compare digests at the last old record | Not built. It needs every replica up, and says only that they differ |
 | **Replay a short, whole log; otherwise follow the first new snapshot** | Chosen (b0c0dd5). The second makes replicas equal, but cannot bring back what the chosen one skipped |
 
-Tried on a cluster that 0.2.0 had really split, with its log cleaned up: replicas of 46 and 44 documents both ended with 44. So a replica that has more documents at the
-snapshot's positions now replaces it. That works only while nothing is written, and chooses by partition, not by document.
+Tried on a cluster that 0.2.0 had really split, with its log cleaned up: replicas of 46 and 44 documents both ended with 45. So a replica that has more documents at the
+snapshot's positions now replaces it. That works only while nothing is written, and chooses by partition, not by document. In a second such run (2bb7f6f), 47 and 49 both became 49, of 51 acknowledged.
+
+## Tests
+
+With the fixes taken out, all at once, these failed: `CodecsTest` (surrogates), `EffectsTest` (paths, types, exponent, wide document, bytes, room for fields), `CapacityTest`
+(fields in Lucene, full shard), `NumbersTest`, `RejectionsTest` (absent id) and `UpgradeTest`. The test of similar names did not, and was made stronger until it did.
+`GatewayFuzzTest` passed 80 seeds, and found nothing new.
