@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to the consumers that hold back cleanup. */
 public sealed interface ConsumerCommand extends Command {
+    /** The consumer's. */
+    String name();
+
     /** Registers a consumer at the head of every shard, unless it is registered. */
     @WireName("Subscribe")
     record Subscribe(String name, @Nullable String token) implements ConsumerCommand {

@@ -41,6 +41,8 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
         }
         if (command instanceof Command.Signed signed) {
             requireAllowed(signed.command(), state);
+        } else if (command instanceof Command.Noted noted) {
+            requireAllowed(noted.command(), state);
         }
     }
 }

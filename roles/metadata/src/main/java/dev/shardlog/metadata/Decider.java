@@ -42,14 +42,15 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
         }
         Patch.Step step = null;
         Refusal refusal = null;
-        if (stamp != null && yieldsToOrders(command) && sessions.isOvertaken(stamp)) {
+        try {
+            step = apply(before.checked(), command);
+        } catch (RuntimeException refused) {
+            refusal = refusal(command, refused);
+        }
+        List<String> subjects = refusal == null && yieldsToOrders(command) ? Subjects.of(command) : List.of();
+        if (stamp != null && sessions.isOvertaken(stamp, subjects)) {
+            step = null;
             refusal = OVERTAKEN;
-        } else {
-            try {
-                step = apply(before.checked(), command);
-            } catch (RuntimeException refused) {
-                refusal = refusal(command, refused);
-            }
         }
         List<Long> forgotten = sessions.toForget(sessionCapacity);
         Sessions.Receipt receipt = stamp == null
@@ -57,7 +58,7 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
                 : new Sessions.Receipt(
                         stamp,
                         new Sessions.Verdict(refusal),
-                        refusal == null && command instanceof Command.Signed,
+                        refusal == null && command instanceof Command.Signed ? subjects : List.of(),
                         forgotten);
         if (step == null && !forgotten.isEmpty()) {
             // The horizon may pass this version, and clients must be able to learn of one beyond it.
@@ -67,7 +68,7 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
         return new Ruling(decision, before.after(decision, step == null ? before.checked() : step.after()), refusal);
     }
 
-    /** Someone who heard no answer may have backed out through another node, and must not be overruled by a late copy. */
+    /** Someone who heard no answer may have backed out, and must not be overruled by a late copy. */
     private static boolean yieldsToOrders(Command command) {
         return command instanceof Command.Signed || command instanceof ConsumerCommand.Subscribe;
     }

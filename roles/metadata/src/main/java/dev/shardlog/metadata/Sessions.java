@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param horizon above the version at which any forgotten session last acted. A command that was issued before this may
  *     have been applied already, so it is never applied now
+ * @param orderedAt for each of the {@link Subjects}, the version that the latest order about it made
  */
-record Sessions(NavigableMap<Long, Session> open, long horizon) {
-    static final Sessions NONE = new Sessions(Collections.emptyNavigableMap(), 0);
+record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long> orderedAt) {
+    static final Sessions NONE = new Sessions(Collections.emptyNavigableMap(), 0, Map.of());
 
     /** What became of a command. It was applied unless it has a refusal. */
     record Verdict(@Nullable Refusal refusal) {}
@@ -28,10 +29,9 @@ record Sessions(NavigableMap<Long, Session> open, long horizon) {
      * One client.
      *
      * @param usedAt the version on which its latest command was decided
-     * @param orderedAt the version that its latest order made; 0 if it has given none
      */
-    record Session(long usedAt, long orderedAt, long oldestAwaited, NavigableMap<Long, Verdict> verdicts) {
-        private static final Session NEW = new Session(0, 0, 0, Collections.emptyNavigableMap());
+    record Session(long usedAt, long oldestAwaited, NavigableMap<Long, Verdict> verdicts) {
+        private static final Session NEW = new Session(0, 0, Collections.emptyNavigableMap());
 
         int weight() {
             return 1 + verdicts.size();
@@ -41,10 +41,10 @@ record Sessions(NavigableMap<Long, Session> open, long horizon) {
     /**
      * The change to the table that goes into the log with a command's patch.
      *
-     * @param order whether the command was an operator's order, and was applied
+     * @param ordered its subjects, if the command was an order, and was applied
      * @param forgotten the sessions that make room for it
      */
-    record Receipt(Stamp stamp, Verdict verdict, boolean order, List<Long> forgotten) {}
+    record Receipt(Stamp stamp, Verdict verdict, List<String> ordered, List<Long> forgotten) {}
 
     /** Null unless a copy of the command has been decided. */
     @Nullable
@@ -57,11 +57,9 @@ record Sessions(NavigableMap<Long, Session> open, long horizon) {
         return stamp.issuedAt() < horizon || stamp.sequence() < sessionOf(stamp).oldestAwaited();
     }
 
-    /** Whether another client has given an order since the command was issued. */
-    boolean isOvertaken(Stamp stamp) {
-        return open.entrySet().stream()
-                .anyMatch(other ->
-                        other.getKey() != stamp.session() && other.getValue().orderedAt() > stamp.issuedAt());
+    /** Whether an order about one of its subjects has landed since the command was issued. */
+    boolean isOvertaken(Stamp stamp, List<String> subjects) {
+        return subjects.stream().anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > stamp.issuedAt());
     }
 
     /** The longest idle sessions, if the table has passed its capacity in sessions plus verdicts. */
@@ -93,9 +91,17 @@ record Sessions(NavigableMap<Long, Session> open, long horizon) {
         long oldestAwaited = Math.max(before.oldestAwaited(), stamp.oldestAwaited());
         NavigableMap<Long, Verdict> verdicts = new TreeMap<>(before.verdicts().tailMap(oldestAwaited, true));
         verdicts.put(stamp.sequence(), receipt.verdict());
-        long orderedAt = receipt.order() ? version + 1 : before.orderedAt();
-        next.put(stamp.session(), new Session(version, orderedAt, oldestAwaited, verdicts));
-        return new Sessions(next, nextHorizon);
+        next.put(stamp.session(), new Session(version, oldestAwaited, verdicts));
+        return new Sessions(next, nextHorizon, orderedAfter(receipt, version));
+    }
+
+    private Map<String, Long> orderedAfter(Receipt receipt, long version) {
+        if (receipt.ordered().isEmpty()) {
+            return orderedAt;
+        }
+        Map<String, Long> next = new TreeMap<>(orderedAt);
+        receipt.ordered().forEach(subject -> next.put(subject, version + 1));
+        return next;
     }
 
     private Session sessionOf(Stamp stamp) {

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 final class FormatLevelTest {
     private static final Release NEXT = new Release(2, Map.of(OrderCommand.Exclude.class, 2));
     private static final Command NEW_COMMAND =
-            new Command.Signed("operator", 0, new OrderCommand.Exclude("objects", true));
+            new Command.Signed("operator", 0, new Command.Noted("excluded", new OrderCommand.Exclude("objects", true)));
     private static final Command RAISE = new SettingsCommand.Configure(2, null);
 
     private final Rig rig = Rig.running(1, 3);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
@@ -147,6 +148,55 @@ final class SessionsTest {
         commit(other, exclude(false));
         assertThat(lateCopy()).isNotNull();
         assertThat(state().backend("objects").excluded()).isFalse();
+    }
+
+    @Test
+    @Tag("trap-47")
+    void anOrderThatWasGivenUpDoesNotLandAfterItsSendersNextWhileAnEarlierCommandIsAwaited() {
+        Wires.Rule slow = wires.drop(message ->
+                message.request() instanceof CommitCommand commit && commit.command() instanceof MemberCommand.Fence);
+        CompletableFuture<ClusterState> earlier = client.commit(new MemberCommand.Fence(1), Duration.ofMinutes(1));
+        giveUpOn(exclude(true));
+        commit(client, exclude(false));
+        sent.removeIf(commit -> !commit.command().equals(exclude(true)));
+        assertThat(lateCopy()).isNotNull();
+        slow.lift();
+        assertThat(rig.world.await(earlier).backend("objects").excluded()).isFalse();
+    }
+
+    @Test
+    void aStreamOfOrdersAboutSomethingElseDoesNotHoldUpAnOrder() {
+        Rig roomy = Rig.running(1, 3, MetadataTuning.DEFAULT);
+        SimNode busy = roomy.world.start("busy");
+        MetadataClient tenant = roomy.client(busy);
+        busy.every(
+                Duration.ofNanos(200_000),
+                () -> busy.detach(tenant.commit(new Command.Signed("tenant", 0, remove("index")))));
+        roomy.runMillis(50);
+        MetadataClient operator = roomy.client();
+        roomy.world.await(operator.commit(exclude(true)));
+        roomy.world.await(operator.commit(new ConsumerCommand.Subscribe("reader")));
+        ClusterState state = roomy.world.await(operator.commit(new Command.Signed("operator", 0, create("token"))));
+        assertThat(state.backend("objects").excluded()).isTrue();
+        assertThat(state.consumers()).containsOnlyKeys("reader");
+        assertThat(state.values()).containsOnlyKeys("token");
+    }
+
+    @Test
+    void aConsumerOrAValueThatWasGivenUpDoesNotComeAfterItsRemoval() {
+        Map.<Command, Command>of(
+                        new ConsumerCommand.Subscribe("reader"),
+                        new ConsumerCommand.Unsubscribe("reader", 0),
+                        new Command.Signed("operator", 0, new Command.Noted("created", create("token"))),
+                        remove("token"))
+                .forEach((givenUp, removal) -> {
+                    sent.clear();
+                    giveUpOn(givenUp);
+                    commit(other, new Command.Signed("operator", 0, removal));
+                    assertThat(requireNonNull(lateCopy()).overtaken()).isTrue();
+                });
+        assertThat(state().consumers()).isEmpty();
+        assertThat(state().values()).isEmpty();
     }
 
     @Test
