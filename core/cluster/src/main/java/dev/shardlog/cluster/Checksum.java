@@ -1,8 +1,10 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.loglet.Placement;
 import dev.shardlog.runtime.Bytes;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,10 +22,15 @@ final class Checksum {
         @Override
         protected List<Component> computeValue(Class<?> type) {
             return Arrays.stream(type.getRecordComponents())
-                    .map(component -> new Component(hash(component.getName()), component.getAccessor()))
+                    .map(component -> new Component(ofText(component.getName()), component.getAccessor()))
                     .toList();
         }
     };
+
+    private static final int REMEMBERED_PLACEMENTS = 1024;
+
+    /** Placements would be half of the work, and many segments share each. */
+    private final IdentityHashMap<Placement, Long> placements = new IdentityHashMap<>();
 
     private long sum;
 
@@ -41,16 +48,17 @@ final class Checksum {
         sum += (after == null ? 0 : mix(place, hash(after))) - (before == null ? 0 : mix(place, hash(before)));
     }
 
-    private static long hash(@Nullable Object value) {
+    private long hash(@Nullable Object value) {
         return switch (value) {
             case null -> 0;
             case Boolean flag -> flag ? 1 : 0;
             case Double number -> Double.doubleToLongBits(number);
             case Long number -> number;
             case Integer number -> number;
-            case String text -> text.isEmpty() ? 0 : mix(text.length(), text.hashCode());
+            case String text -> ofText(text);
             case Enum<?> constant -> hash(constant.name());
             case byte[] bytes -> bytes.length == 0 ? 0 : mix(bytes.length, Bytes.crc32c(bytes, 0, bytes.length));
+            case Placement placement -> ofPlacement(placement);
             case Record row -> ofRecord(row);
             case List<?> list -> {
                 long chained = list.size();
@@ -69,7 +77,18 @@ final class Checksum {
         };
     }
 
-    private static long ofRecord(Record row) {
+    private static long ofText(String text) {
+        return text.isEmpty() ? 0 : mix(text.length(), text.hashCode());
+    }
+
+    private long ofPlacement(Placement placement) {
+        if (placements.size() == REMEMBERED_PLACEMENTS) {
+            placements.clear();
+        }
+        return placements.computeIfAbsent(placement, this::ofRecord);
+    }
+
+    private long ofRecord(Record row) {
         long total = 1;
         for (Component component : COMPONENTS.get(row.getClass())) {
             try {

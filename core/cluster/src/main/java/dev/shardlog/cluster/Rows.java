@@ -1,9 +1,6 @@
 package dev.shardlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.shardlog.log.Chain;
-import dev.shardlog.log.ChainPatch;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +26,7 @@ record Rows(
         @Nullable Table<String, Subscription> consumers,
         @Nullable Table<String, Stored> values,
         @Nullable Table<Long, Boolean> fences,
-        @Nullable List<ShardRow> shards) {
+        @Nullable ShardRows shards) {
     /** The changes to one map. */
     record Table<K extends Comparable<K>, V>(Map<K, V> written, List<K> removed) {
         @SuppressWarnings("ReferenceEquality") // States share what has not changed.
@@ -58,9 +55,6 @@ record Rows(
         }
     }
 
-    /** A shard whose chain is that of a {@link ChainPatch}. */
-    record ShardRow(Shard shard, int dropped) {}
-
     static Rows between(ClusterState before, ClusterState after) {
         return new Rows(
                 ifChanged(before.settings(), after.settings()),
@@ -74,20 +68,21 @@ record Rows(
                 before.fences().equals(after.fences())
                         ? null
                         : Table.between(asMap(before.fences()), asMap(after.fences())),
-                between(before.shards(), after.shards()));
+                ShardRows.between(before.shards(), after.shards()));
     }
 
     CheckedState applyTo(CheckedState checked, long version, int format) {
         ClusterState before = checked.state();
         Checksum sum = new Checksum(checked.checksum());
         ClusterState blank = ClusterState.UNCREATED;
+        int count = (settings == null ? before.settings() : settings).shards();
         ClusterState after = new ClusterState(
                 version,
                 format,
                 replace("settings", blank.settings(), before.settings(), settings, sum),
                 backends == null ? before.backends() : backends.applyTo(before.backends(), "backends", sum),
                 members == null ? before.members() : members.applyTo(before.members(), "members", sum),
-                shards == null ? before.shards() : applyTo(before.shards(), shards, sum),
+                shards == null ? before.shards() : shards.applyTo(before.shards(), count, sum),
                 replace("order", blank.order(), before.order(), order, sum),
                 consumers == null ? before.consumers() : consumers.applyTo(before.consumers(), "consumers", sum),
                 fences == null ? before.fences() : applyTo(before.fences(), fences, sum),
@@ -97,7 +92,7 @@ record Rows(
         return new CheckedState(after, sum.sum());
     }
 
-    private static <T> @Nullable T ifChanged(T before, T after) {
+    static <T> @Nullable T ifChanged(T before, T after) {
         return before.equals(after) ? null : after;
     }
 
@@ -119,50 +114,5 @@ record Rows(
     private static NavigableSet<Long> applyTo(Set<Long> before, Table<Long, Boolean> fences, Checksum sum) {
         return Collections.unmodifiableNavigableSet(
                 new TreeSet<>(fences.applyTo(asMap(before), "fences", sum).navigableKeySet()));
-    }
-
-    @SuppressWarnings("ReferenceEquality") // States share what has not changed.
-    private static @Nullable List<ShardRow> between(List<Shard> before, List<Shard> after) {
-        if (before == after) {
-            return null;
-        }
-        List<ShardRow> rows = new ArrayList<>();
-        for (Shard shard : after) {
-            Shard old = shard.number() < before.size() ? before.get(shard.number()) : null;
-            if (old != shard) {
-                ChainPatch chain = ChainPatch.between(old == null ? Chain.EMPTY : old.chain(), shard.chain());
-                Shard row = shard.with(chain.changed());
-                if (old == null || chain.dropped() > 0 || !row.equals(bare(old))) {
-                    rows.add(new ShardRow(row, chain.dropped()));
-                }
-            }
-        }
-        return rows.isEmpty() ? null : rows;
-    }
-
-    private static List<Shard> applyTo(List<Shard> before, List<ShardRow> rows, Checksum sum) {
-        List<Shard> after = new ArrayList<>(before);
-        for (ShardRow row : rows) {
-            Shard changed = row.shard();
-            int number = changed.number();
-            Shard old = number < after.size() ? after.get(number) : null;
-            sum.replace("shards", number, old == null ? null : bare(old), bare(changed));
-            changed.chain().segments().forEach(segment -> sum.replace("segments", number, null, segment));
-            Shard shard = changed.with(new ChainPatch(row.dropped(), changed.chain())
-                    .applyTo(
-                            old == null ? Chain.EMPTY : old.chain(),
-                            segment -> sum.replace("segments", number, segment, null)));
-            if (old == null) {
-                after.add(shard);
-            } else {
-                after.set(number, shard);
-            }
-        }
-        return Collections.unmodifiableList(after);
-    }
-
-    /** A shard without its segments, which are rows of their own. */
-    private static Shard bare(Shard shard) {
-        return shard.with(ChainPatch.part(shard.chain(), List.of()));
     }
 }

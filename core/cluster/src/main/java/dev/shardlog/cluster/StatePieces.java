@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.ChainPatch;
+import dev.shardlog.log.ChainPatches;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * message or frame. An instance puts them together again.
  */
 public final class StatePieces {
-    private static final int SHARD_BYTES = 300;
+    private static final int NAME_BYTES = 64;
     private static final int SEGMENT_BYTES = 64;
     private static final int ROW_BYTES = 200;
     private static final int NUMBER_BYTES = 16;
@@ -83,7 +85,8 @@ public final class StatePieces {
         private Map<String, Subscription> consumers = new TreeMap<>();
         private Map<String, Stored> values = new TreeMap<>();
         private Map<Long, Boolean> fences = new TreeMap<>();
-        private List<Rows.ShardRow> shards = new ArrayList<>();
+        private List<ShardRows.Group> groups = new ArrayList<>();
+        private List<ChainPatches.OfShard> chains = new ArrayList<>();
         private long bytes;
 
         Splitter(Rows all) {
@@ -99,7 +102,13 @@ public final class StatePieces {
                             + NUMBER_BYTES * (long) consumer.positions().size());
             deal(all.values(), () -> values, stored -> ROW_BYTES + (long) stored.bytes().length);
             deal(all.fences(), () -> fences, fenced -> NUMBER_BYTES);
-            requireNonNullElse(all.shards(), List.<Rows.ShardRow>of()).forEach(row -> deal(row.shard()));
+            ShardRows shards = all.shards();
+            if (shards != null) {
+                shards.groups().forEach(this::deal);
+                shards.chains()
+                        .patches()
+                        .forEach(each -> deal(each.shard(), each.patch().changed()));
+            }
             endPiece();
             return pieces;
         }
@@ -114,14 +123,23 @@ public final class StatePieces {
             }
         }
 
-        private void deal(Shard shard) {
-            List<Segment> segments = shard.chain().segments();
+        private void deal(ShardRows.Group group) {
+            int replicas =
+                    requireNonNullElse(group.fields().replicas(), List.of()).size();
+            makeRoom(ROW_BYTES
+                    + (long) NAME_BYTES * replicas
+                    + (long) NUMBER_BYTES * group.shards().size());
+            groups.add(group);
+        }
+
+        private void deal(int shard, Chain chain) {
+            List<Segment> segments = chain.segments();
             int from = 0;
             do {
                 int to = Math.min(segments.size(), from + Transfers.PIECE_BYTES / SEGMENT_BYTES);
-                makeRoom(SHARD_BYTES + (long) SEGMENT_BYTES * (to - from));
-                shards.add(
-                        new Rows.ShardRow(shard.with(ChainPatch.part(shard.chain(), segments.subList(from, to))), 0));
+                makeRoom(ROW_BYTES + (long) SEGMENT_BYTES * (to - from));
+                chains.add(new ChainPatches.OfShard(
+                        shard, new ChainPatch(0, ChainPatch.part(chain, segments.subList(from, to)))));
                 from = to;
             } while (from < segments.size());
         }
@@ -145,12 +163,13 @@ public final class StatePieces {
                     table(consumers),
                     table(values),
                     table(fences),
-                    shards.isEmpty() ? null : shards));
+                    ShardRows.of(groups, chains)));
             members = new TreeMap<>();
             consumers = new TreeMap<>();
             values = new TreeMap<>();
             fences = new TreeMap<>();
-            shards = new ArrayList<>();
+            groups = new ArrayList<>();
+            chains = new ArrayList<>();
             bytes = 0;
         }
 

@@ -50,13 +50,22 @@ public record ChainPatch(int dropped, Chain changed) {
         return new ChainPatch(dropped, part(after, changed));
     }
 
+    /** Whether the epoch and the number of the copy stay as they are. */
+    public boolean keepsCountersOf(Chain before) {
+        return changed.epoch() == before.epoch() && changed.copies() == before.copies();
+    }
+
+    public boolean keepsSegments() {
+        return dropped == 0 && changed.segments().isEmpty();
+    }
+
     /** Returns the later chain, and tells of each segment that it no longer holds as it was. */
     public Chain applyTo(Chain before, Consumer<Segment> gone) {
         List<Segment> old = before.segments();
-        if (dropped == 0 && changed.segments().isEmpty()) {
+        if (keepsSegments()) {
             return part(changed, old);
         }
-        int head = Math.min(dropped, old.size());
+        int head = Math.clamp(dropped, 0, old.size());
         old.subList(0, head).forEach(gone);
         List<Segment> segments =
                 new ArrayList<>(old.size() - head + changed.segments().size());

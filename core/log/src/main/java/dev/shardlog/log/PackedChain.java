@@ -21,17 +21,25 @@ import java.util.Map;
  * whether it is checkpointed, and the others count its extra blocks.
  */
 record PackedChain(int shard, int epoch, int copies, List<Destination> places, byte[] rows) {
-    private static final int ROW_BYTES = 49;
+    static final int ROW_BYTES = 49;
     private static final int NONE = -1;
     private static final Segment.End OPEN = new Segment.End(NONE, 0, 0);
 
     static PackedChain of(Chain chain) {
         Map<Destination, Integer> places = new LinkedHashMap<>();
         ByteBuffer out = ByteBuffer.allocate(chain.segments().size() * ROW_BYTES);
-        int shard = 0;
+        write(chain.segments(), places, out);
+        int shard = chain.segments().isEmpty()
+                ? 0
+                : chain.segments().getFirst().id().shard();
+        return new PackedChain(shard, chain.epoch(), chain.copies(), List.copyOf(places.keySet()), out.array());
+    }
+
+    /** Writes a row for each segment, and numbers the places that it has not met before. */
+    static void write(List<Segment> segments, Map<Destination, Integer> places, ByteBuffer out) {
         int place = NONE;
         Segment before = null;
-        for (Segment segment : chain.segments()) {
+        for (Segment segment : segments) {
             if (before == null || !segment.liesWith(before)) {
                 place = places.computeIfAbsent(Destination.of(segment), unseen -> places.size());
             }
@@ -43,18 +51,21 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
                     .putLong(end.atMicros())
                     .putLong(end.bytes());
             out.put((byte) ((segment.extraBlocks() << 1) | (segment.checkpointed() ? 1 : 0)));
-            shard = segment.id().shard();
             before = segment;
         }
-        return new PackedChain(shard, chain.epoch(), chain.copies(), List.copyOf(places.keySet()), out.array());
     }
 
     Chain unpack() {
-        if (rows.length % ROW_BYTES != 0) {
+        return new Chain(
+                epoch, copies, read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, ByteBuffer.wrap(rows)));
+    }
+
+    static List<Segment> read(int shard, int count, List<Destination> places, ByteBuffer in) {
+        if (count > in.remaining() / ROW_BYTES) {
             throw Failure.invalid("a chain ends in the middle of a segment");
         }
-        List<Segment> segments = new ArrayList<>(rows.length / ROW_BYTES);
-        for (ByteBuffer in = ByteBuffer.wrap(rows); in.hasRemaining(); ) {
+        List<Segment> segments = new ArrayList<>(count);
+        while (segments.size() < count) {
             SegmentId id = new SegmentId(shard, in.getInt(), in.getInt());
             int copy = in.getInt();
             Destination at = places.get(in.getInt());
@@ -71,6 +82,6 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
                     (flags & 1) != 0,
                     end.length() == NONE ? null : end));
         }
-        return new Chain(epoch, copies, List.copyOf(segments));
+        return List.copyOf(segments);
     }
 }

@@ -11,6 +11,7 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Transfers;
@@ -26,6 +27,7 @@ import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.io.IOException;
@@ -35,7 +37,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,6 +86,41 @@ final class LargeStateTest {
                 .hasSize(SHARDS)
                 .allMatch(shard -> shard.chain().segments().size() == ROLLS);
         assertThat(client.state().shards().equals(member.state().shards())).isTrue();
+    }
+
+    /** A refusal of any of these would leave the shards without a writer for good. */
+    @Test
+    void aChangeToEveryShardFitsInAPatchWithTheLongestNamesAndManyReplicas() {
+        NavigableMap<String, Role> indexers = new TreeMap<>();
+        IntStream.range(0, 20).forEach(number -> indexers.put(longName(number), Role.INDEXER));
+        Rig rig = new Rig(1, 1);
+        SimDisk disk = rig.emptyDisk();
+        MetadataMember.create(
+                disk, new Command.Create(new Settings("c", SHARDS, 20, 0, indexers), Rig.CREATE.backends(), "brokers"));
+        rig.start(0, disk);
+        rig.settle();
+        MetadataClient client = rig.client();
+        ClusterState state = rig.world.await(client.commit(new MemberCommand.Join(
+                new Member(longName(20), Role.WRITER, "", "", new Address("w1", 1), "", 1, Liveness.UP), 0)));
+        rig.world.await(client.commit(new OrderCommand.Switch(0, "objects", state.shardNumbers())));
+        for (int number = 0; number < 2; number++) {
+            Placement place = new Placement(IntStream.range(3 * number, 3 * number + 3)
+                    .mapToObj(holder -> new Placement.Holder(longName(30 + holder), Long.MAX_VALUE))
+                    .toList());
+            List<Link> links = new ArrayList<>();
+            for (int shard = 0; shard < SHARDS; shard++) {
+                links.add(new Link(
+                        number == 0 ? null : new SegmentId(shard, 1, 0),
+                        new Segment.End(2, 0, 200),
+                        Segment.open(new SegmentId(shard, 1, number), "brokers", place, number)));
+            }
+            state = rig.world.await(client.commit(new ChainCommand.Extend(links, List.of())));
+        }
+        assertThat(state.shards()).allMatch(shard -> shard.chain().segments().size() == 2);
+    }
+
+    private static String longName(int number) {
+        return "%064d".formatted(number);
     }
 
     @Test

@@ -1,0 +1,56 @@
+package dev.shardlog.log;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The changes to several shards' chains. A switch links every shard and every node reads the result, so they are stored
+ * and sent as plain rows that share one list of places:
+ *
+ * <pre>
+ * | shard 4 | dropped 4 | epoch 4 | copies 4 | count 4 | that many rows of a {@link PackedChain} | shard 4 | ...
+ * </pre>
+ */
+public record ChainPatches(List<OfShard> patches) {
+    private static final int HEADER_BYTES = 20;
+
+    /** The change to one shard's chain. */
+    public record OfShard(int shard, ChainPatch patch) {}
+
+    record Packed(List<Destination> places, byte[] rows) {}
+
+    @JsonValue
+    Packed pack() {
+        Map<Destination, Integer> places = new LinkedHashMap<>();
+        ByteBuffer out = ByteBuffer.allocate(patches.stream()
+                .mapToInt(
+                        each -> HEADER_BYTES + each.patch().changed().segments().size() * PackedChain.ROW_BYTES)
+                .sum());
+        for (OfShard each : patches) {
+            Chain changed = each.patch().changed();
+            out.putInt(each.shard()).putInt(each.patch().dropped());
+            out.putInt(changed.epoch()).putInt(changed.copies());
+            out.putInt(changed.segments().size());
+            PackedChain.write(changed.segments(), places, out);
+        }
+        return new Packed(List.copyOf(places.keySet()), out.array());
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static ChainPatches unpack(Packed packed) {
+        List<OfShard> patches = new ArrayList<>();
+        for (ByteBuffer in = ByteBuffer.wrap(packed.rows()); in.hasRemaining(); ) {
+            int shard = in.getInt();
+            int dropped = in.getInt();
+            Chain changed =
+                    new Chain(in.getInt(), in.getInt(), PackedChain.read(shard, in.getInt(), packed.places(), in));
+            patches.add(new OfShard(shard, new ChainPatch(dropped, changed)));
+        }
+        return new ChainPatches(patches);
+    }
+}
