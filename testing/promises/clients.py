@@ -45,7 +45,7 @@ def query_of(parameters):
 
 
 def item_of(status, body):
-    kept = {key: body[key] for key in ("_index", "_id", "_version", "_seq_no", "result") if key in body}
+    kept = {key: body[key] for key in ("_index", "_id", "_version", "_seq_no", "result", "unconfirmed") if key in body}
     if "error" in body:
         kept["error"] = body["error"].get("type")
         if durable := re.search(r"durable at position (\d+) of shard (\d+)", body["error"].get("reason", "")):
@@ -85,10 +85,10 @@ class Clients:
             time.sleep(0.03)
         return tried
 
-    def new_write(self, actions, keyed, timeout_ms=None):
+    def new_write(self, actions, keyed, timeout_ms=None, refresh=False):
         """An action has `verb`, `index`, `id`, `doc` and `options`."""
         key = f"key-{next(self.unique)}" if keyed else None
-        return self.history.add("write", key=key, timeout_ms=timeout_ms, actions=actions, tries=[])
+        return self.history.add("write", key=key, timeout_ms=timeout_ms, refresh=refresh, actions=actions, tries=[])
 
     def action(self, verb, index, id_, **options):
         doc = None if verb == "delete" else {"u": next(self.unique), f"f{random.randrange(3)}": random.randrange(100)}
@@ -96,7 +96,8 @@ class Clients:
 
     def try_write(self, op, node=None):
         headers = {"Idempotency-Key": op["key"]} if op["key"] else {}
-        hold = {"timeout": f"{op['timeout_ms']}ms"} if op["timeout_ms"] else {}
+        query = {"timeout": f"{op['timeout_ms']}ms"} if op["timeout_ms"] else {}
+        query |= {"refresh": "true"} if op["refresh"] else {}
         options = {"node": node, "headers": headers, "timeout": 4 if op["key"] else 10}
         if len(op["actions"]) == 1:
             action = op["actions"][0]
@@ -108,7 +109,7 @@ class Clients:
             }[action["verb"]]
             path = "/".join(filter(None, [action["index"], word, action["id"]]))
             result = self.api.attempt(
-                method, f"/{path}{query_of(action['options'] | hold)}", body_of(action), **options
+                method, f"/{path}{query_of(action['options'] | query)}", body_of(action), **options
             )
             items = [item_of(result["status"], result["body"])]
         else:
@@ -117,7 +118,7 @@ class Clients:
                 lines.append({action["verb"]: {"_index": action["index"], "_id": action["id"], **action["options"]}})
                 lines += [body_of(action)] if action["doc"] else []
             bulk = "".join(json.dumps(line) + "\n" for line in lines).encode()
-            result = self.api.attempt("POST", "/_bulk" + query_of(hold), bulk, **options)
+            result = self.api.attempt("POST", "/_bulk" + query_of(query), bulk, **options)
             answers = [next(iter(item.values())) for item in result["body"].get("items", [])]
             items = [item_of(answer["status"], answer) for answer in answers] or [
                 item_of(result["status"], result["body"])
@@ -146,20 +147,37 @@ class Clients:
 
     def get(self, index, id_, node=None):
         result = self.api.attempt("GET", f"/{index}/_doc/{id_}", node=node)
-        body = result["body"]
+        return self._note_get(index, id_, result, result["body"])
+
+    def mget(self, index, ids):
+        result = self.api.attempt("POST", f"/{index}/_mget", {"ids": ids})
+        self.note_status(result, 200, "true answers", "an _mget")
+        gets = [self._note_get(index, id_, result, doc) for id_, doc in zip(ids, result["body"].get("docs", []))]
+        self.history.add("mget", **brief(result, indexes=[get["real_index"] for get in gets]))
+
+    def _note_get(self, index, id_, result, body):
         state = [body["_version"], body["_seq_no"], body["_source"]] if body.get("found") else None
         return self.history.add("get", index=index, id=id_, **brief(result, state=state, real_index=body.get("_index")))
 
     def search(self, index):
         refresh = self.api.attempt("POST", f"/{index}/_refresh")
-        if refresh["status"] != 200:
-            return None
+        return self._search(index, refresh["t0"]) if refresh["status"] == 200 else None
+
+    def write_and_search(self, action):
+        """With `refresh` on the write, only its own document has to be fresh."""
+        op = self.new_write([action], keyed=False, refresh=True)
+        item = self.try_write(op)[0]
+        if item["status"] in (200, 201) and not item.get("unconfirmed"):
+            self._search(action["index"], None, {action["id"]: item["_seq_no"]})
+
+    def _search(self, index, refreshed_at, written=None):
         result = self.api.attempt("POST", f"/{index}/_search", {"size": 500})
         hits = {hit["_id"]: hit["_source"] for hit in result["body"].get("hits", {}).get("hits", [])}
         return self.history.add(
             "search",
             index=index,
-            refreshed_at=refresh["t0"],
+            refreshed_at=refreshed_at,
+            written=written or {},
             **brief(result, hits=hits, unconfirmed=result["body"].get("unconfirmed", False)),
         )
 

@@ -138,7 +138,7 @@ def stale_get(events):
 
 
 def search_misses(events):
-    [e for e in events if e["kind"] == "search" and e["hits"]][-1]["hits"].popitem()
+    [e for e in events if e["kind"] == "search" and e["hits"] and not e["written"]][-1]["hits"].popitem()
 
 
 def deleted_index_returns(events):
@@ -213,9 +213,11 @@ def durable_elsewhere(events):
 
 
 def held_too_long(events):
-    last(events, "write", lambda e: not e["key"] and e["tries"] and e["tries"][-1]["node"] == "writer-2")["tries"][-1][
-        "t1"
-    ] += 12
+    last(
+        events,
+        "write",
+        lambda e: not e["key"] and not e["refresh"] and e["tries"] and e["tries"][-1]["node"] == "writer-2",
+    )["tries"][-1]["t1"] += 12
 
 
 def an_aliased_append(events):
@@ -261,6 +263,18 @@ def write_follows_drop(events):
 
 def aliased_get_is_stale(events):
     first(events, "get", lambda e: e["index"] == "alias" and e["state"] and e["state"][0] > 2)["state"] = None
+
+
+def mget_mixes(events):
+    first(events, "mget", lambda e: e["indexes"])["indexes"][0] = "x99"
+
+
+def refreshed_write_is_missed(events):
+    search = last(events, "search", lambda e: e["written"].keys() & e["hits"].keys())
+    (id_,) = search["written"]
+    search["hits"][id_] = next(
+        e["hits"][id_] for e in events if e["kind"] == "search" and e["index"] == "d" and id_ in e["hits"]
+    )
 
 
 def a_listing(events):
@@ -377,6 +391,8 @@ EXPECTED = {
     resend_after_swap_is_logged_again: "exactly once",
     write_follows_drop: "aliases",
     aliased_get_is_stale: "gets are fresh",
+    mget_mixes: "aliases",
+    refreshed_write_is_missed: "searches are fresh",
     rejection_is_silent: "applied or on record",
     applied_write_is_listed: "applied or on record",
     pages_overlap: "applied or on record",

@@ -153,6 +153,24 @@ def wrong_clock(trial, offsets):
         trial.cluster.set_clock(node, 0)
 
 
+def damage_files(rng, node):
+    """Spoils a few files of a stopped node, and says how. The files at the top, its label and its copy, are spared."""
+    files = sorted(path for path in node.data.glob("*/**/*") if path.is_file() and path.stat().st_size)
+    chosen, how = rng.sample(files, min(len(files), 6)), rng.choice(["flipped", "zeroed", "missing", "swapped"])
+    contents = [path.read_bytes() for path in chosen]
+    for path, own, other in zip(chosen, contents, reversed(contents)):
+        at = rng.randrange(len(own))
+        if how == "flipped":
+            path.write_bytes(own[:at] + bytes([own[at] ^ 0x10]) + own[at + 1 :])
+        elif how == "zeroed":
+            path.write_bytes(own[:at] + bytes(len(own[at : at + 4096])) + own[at + 4096 :])
+        elif how == "swapped":
+            path.write_bytes(other)
+        else:
+            path.unlink()
+    return f"{how}: {[str(path.relative_to(node.data)) for path in chosen]}"
+
+
 def mishap(trial):
     """Something to happen in the middle of an operator's procedure."""
     return trial.random.choice([partition, partition, crash, pause])(trial)

@@ -43,6 +43,7 @@ SCENARIOS = {
         scenarios.rolling_upgrade,
         scenarios.clocks,
         scenarios.fleets,
+        scenarios.damage,
         corruptions.sample,
         *reproductions.ALL,
     )

@@ -1,6 +1,7 @@
 """Scenarios that draw faults from a seed, under the whole load."""
 
 import os
+import random
 import re
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -107,6 +108,19 @@ def old_disks(trial):
             trial.rest(2, 5)
         trial.await_green(f"after {node}'s old disk")
     trial.finish(cleanup=not keeps)
+
+
+def damage(trial):
+    """Bytes flip, stretches are zeroed, and files vanish or are swapped, on all nodes of each role but one."""
+    cluster = trial.boot(retention=3600)
+    trial.clients.start()
+    victims = [node for role in STATEFUL for node in trial.random.sample(cluster.of(role), len(cluster.of(role)) - 1)]
+    trial.rest(10)
+    for node, _ in zip(trial.random.sample(victims, len(victims)) * 4, rounds()):
+        with faults.crash(trial, node):
+            trial.say(faults.damage_files(random.Random(trial.random.random()), node))
+        trial.await_green(f"after {node}'s damage")
+    trial.finish(cleanup=False)
 
 
 def _clocks(trial, offsets):

@@ -187,6 +187,7 @@ class Workload(Clients):
     def _searcher(self):
         while True:
             self.search(random.choice(list(KEYS)))
+            self.write_and_search(self.action("index", "d", f"k{random.randrange(KEYS['d'])}"))
             yield 0.3
 
     def _deleter(self):
@@ -240,6 +241,8 @@ class Workload(Clients):
             if op["key"] and random.random() < 0.3:
                 self.to_resend.append(op)
             self.get("alias", f"k{random.randrange(ALIASED_KEYS)}")
+            if random.random() < 0.3:
+                self.mget("alias", [f"k{n}" for n in random.sample(range(ALIASED_KEYS), 4)])
             yield 0.1
 
     def _once_upgraded(self, job):

@@ -101,7 +101,15 @@ def check_reads(run):
         if search["status"] == 200:
             run.counts["searches"] += 1
             run.counts["searches that said unconfirmed"] += search["unconfirmed"]
-            since = -inf if search["unconfirmed"] else search["refreshed_at"]
+            since = -inf if search["unconfirmed"] or search["written"] else search["refreshed_at"]
+            for id_, position in ({} if search["unconfirmed"] else search["written"]).items():
+                run.counts["searches after a write with refresh"] += 1
+                later = [
+                    state and state[2] for place, state in run.timelines[search["index"], id_] if place[1] >= position
+                ]
+                run.require(
+                    search["hits"].get(id_) in later, "searches are fresh", lambda: f"{search} misses its write"
+                )
             for id_ in {id_ for index, id_ in run.timelines if index == search["index"]} | search["hits"].keys():
                 sources = [
                     state and state[2] for state in possible_states(run, (search["index"], id_), since, search["t1"])
@@ -217,6 +225,8 @@ def check_alias(run):
                 run.notes["stale aliases where that is allowed"].append(message)
             else:
                 run.require(False, "aliases", message)
+    for mget in run.events["mget"]:
+        run.require(len(set(mget["indexes"])) <= 1, "aliases", lambda: f"{mget} mixes indexes")
     deleted = {f"x{swap['generation'] - 1}" for swap in swaps if swap.get("deletes")}
     met = run.indexes_met()
     for sent in written:

@@ -21,7 +21,7 @@ def check_answer_times(run):
 
 def check_holds(run):
     """A document write without a key is held for its whole time before it gets a 500, and no longer."""
-    for request in (request for request in run.events["write"] if not request["key"]):
+    for request in (request for request in run.events["write"] if not request["key"] and not request["refresh"]):
         hold = request["timeout_ms"] / 1000 if request["timeout_ms"] else HOLD
         for tried in (tried for tried in request["tries"] if tried["status"] != NOT_SENT and not tried["previous"]):
             unknown = [item for item in tried["items"] if item["status"] == 500 and "durable" not in item]
