@@ -3,6 +3,7 @@ package dev.shardlog.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
@@ -52,6 +53,18 @@ class ConsumersTest {
         served.api.removeConsumer("audit").join();
         commit("{'0': 8}").isRefusal(404, "no consumer 'audit'");
         served.send("DELETE", "/_log/consumers/audit", "").isRefusal(404, "no consumer");
+    }
+
+    /** The metadata store refuses a late order only if it has seen the one that backs out. */
+    @Test
+    void backingOutOfWhatHasNotLandedIsCommittedAndChangesNothing() {
+        ClusterState before = served.look(cluster -> cluster.state);
+        served.send("DELETE", "/_log/consumers/late", "").isRefusal(404, "no consumer 'late'");
+        assertThat(served.send("DELETE", "/_log/backends/brokers/_drain", "").status())
+                .isEqualTo(200);
+        ClusterState after = served.look(cluster -> cluster.state);
+        assertThat(after.version()).isEqualTo(before.version() + 2);
+        assertThat(after).usingRecursiveComparison().ignoringFields("version").isEqualTo(before);
     }
 
     private int commitAs(String token, String consumer, int position) {

@@ -33,6 +33,7 @@ import java.util.regex.Pattern;
 public final class ConsumerEndpoints {
     public static final int MAX_CONSUMERS = 256;
 
+    private static final long NO_GENERATION = -1;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
     private final Metadata metadata;
@@ -83,14 +84,22 @@ public final class ConsumerEndpoints {
                         Replies.ok(view(state, name, owned(state, name, call), Map.of(), surveyor.nowMicros())));
     }
 
+    /** It commits even if there is no such consumer, which stops a registration that timed out and is still on its way. */
     public CompletableFuture<Reply> remove(ApiCall call) {
         String name = call.variable("name");
-        return surveyor.synced()
-                .thenCompose(state -> operators.commit(
-                        call,
-                        new ConsumerCommand.Unsubscribe(
-                                name, changeable(state, name).generation())))
-                .thenApply(state -> Replies.acknowledged());
+        return surveyor.synced().thenCompose(state -> {
+            checkIsNoIndexer(state, name);
+            Subscription consumer = state.consumers().get(name);
+            long generation = consumer == null ? NO_GENERATION : consumer.generation();
+            return operators
+                    .commit(call, new ConsumerCommand.Unsubscribe(name, generation))
+                    .thenApply(after -> {
+                        if (consumer == null) {
+                            throw noConsumer(name);
+                        }
+                        return Replies.acknowledged();
+                    });
+        });
     }
 
     public CompletableFuture<Reply> assign(ApiCall call) {
@@ -164,9 +173,13 @@ public final class ConsumerEndpoints {
         checkIsNoIndexer(state, name);
         Subscription consumer = state.consumers().get(name);
         if (consumer == null) {
-            throw new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
+            throw noConsumer(name);
         }
         return consumer;
+    }
+
+    private static Failure noConsumer(String name) {
+        return new Failure(Failure.Kind.NOT_FOUND, "no consumer '" + name + "'");
     }
 
     private static void checkIsNoIndexer(ClusterState state, String name) {

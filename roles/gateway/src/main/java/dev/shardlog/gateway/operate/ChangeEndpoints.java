@@ -1,6 +1,6 @@
 package dev.shardlog.gateway.operate;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.client.api.BackendList;
 import dev.shardlog.cluster.BackendSpec;
@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Takes orders that change what the cluster is made of. The coordinator carries them out. */
 public final class ChangeEndpoints {
+    private static final BackendSpec.Drain NO_DRAIN = new BackendSpec.Drain("", 0, 0);
+
     private final Operators operators;
     private final Surveyor surveyor;
     private final Offload offload;
@@ -45,12 +47,11 @@ public final class ChangeEndpoints {
                 new CopyCommand.StartDrain(call.variable("backend"), body.text("to"), body.number("bytes_per_second")));
     }
 
+    /** It commits even if there is no drain, which stops an order that timed out and is still on its way. */
     public CompletableFuture<Reply> cancelDrain(ApiCall call) {
         return surveyor.synced().thenCompose(state -> {
             BackendSpec spec = state.backend(call.variable("backend"));
-            return spec.drain() == null
-                    ? completedFuture(Replies.acknowledged())
-                    : order(call, new CopyCommand.EndDrain(spec.name(), spec.drain()));
+            return order(call, new CopyCommand.EndDrain(spec.name(), requireNonNullElse(spec.drain(), NO_DRAIN)));
         });
     }
 
