@@ -8,6 +8,7 @@ import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +60,17 @@ final class Pacer {
                         .ifPresent(commands::add);
             }
         }
-        return commands.stream().findFirst();
+        return commands.stream().filter(command -> isAllowed(command, state)).findFirst();
+    }
+
+    /** A rollback to a backend that has lost its servers is refused every time, and must not hold up other plans. */
+    private static boolean isAllowed(Command command, ClusterState state) {
+        try {
+            state.apply(command);
+            return true;
+        } catch (Failure refused) {
+            return false;
+        }
     }
 
     private Optional<Command> judge(Plan plan, ClusterState state, Optional<Traffic> traffic) {
