@@ -3,8 +3,8 @@ package dev.shardlog.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
 import dev.shardlog.runtime.Principal.Right;

@@ -72,6 +72,29 @@ final class OldLogTest {
         assertThat(crashes).isGreaterThan(10);
     }
 
+    private static StoreFormat.Contents read(byte[] file) throws IOException {
+        SimDisk disk = new Rig(0, 1).emptyDisk();
+        disk.replace(MemberStore.FILE, file);
+        return MemberStore.read(disk, Release.CURRENT);
+    }
+
+    @Test
+    void anOldFileLosesOnlyItsTornEndAndDamageBeforeThatIsReported() throws IOException {
+        byte[] file = diskWith(new Rig(0, 1), fixture("0.2.0", "commands"), 8).peek(MemberStore.FILE);
+        for (int start = StoreFormat.HEADER_BYTES, end; start < file.length; start = end) {
+            end = start + StoreFormat.HEADER_BYTES + Bytes.getInt(file, start);
+            Image before = read(Arrays.copyOf(file, start)).image();
+            boolean first = start == StoreFormat.HEADER_BYTES;
+            for (int at : List.of(start + 1, start + 5, start + 9, (start + end) / 2, end - 1)) {
+                byte[] torn = Arrays.copyOf(file, at);
+                assertThat(read(torn)).isEqualTo(new StoreFormat.Contents(before, first));
+                byte[] flipped = file.clone();
+                flipped[at] ^= 1;
+                assertThat(read(flipped)).isEqualTo(new StoreFormat.Contents(before, end < file.length));
+            }
+        }
+    }
+
     @Test
     void anOldMemberOfThreeDoesNotStartAlone() throws IOException {
         Rig rig = new Rig(1, 1);

@@ -2,6 +2,7 @@ package dev.shardlog.testkit;
 
 import static dev.shardlog.runtime.Invariants.require;
 
+import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Wire;
 import java.lang.reflect.Type;
@@ -80,6 +81,7 @@ public final class Wires {
             return value;
         }
         byte[] bytes = Wire.encode(value);
+        require(bytes.length <= Network.MAX_MESSAGE_BYTES, "a message fits what a socket would carry");
         return Wire.decode(bytes, 0, bytes.length, type);
     }
 
