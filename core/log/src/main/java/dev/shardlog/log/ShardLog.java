@@ -125,13 +125,10 @@ public final class ShardLog {
     public void offer(Entry entry, Waiter waiter, int place, @Nullable Verdict refusal) {
         require(isWritable(), "entries wait for the first link");
         switch (producers.match(entry, now)) {
-            // By later aliases, the same request may have brought other content under this sequence.
             case ProducerTable.Refused(Verdict verdict, long forgottenSequence) ->
                 waiter.answer(
                         place,
-                        verdict == Verdict.CONFLICT && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)
-                                ? refusal
-                                : verdict,
+                        verdict == Verdict.CONFLICT ? conflict(entry, refusal) : verdict,
                         forgottenSequence,
                         0);
             case ProducerTable.Resend(Receipt original) -> {
@@ -148,6 +145,16 @@ public final class ShardLog {
                 }
             }
         }
+    }
+
+    /**
+     * By later aliases, a numbered request may have brought other content under the same sequence, so its sender has to look
+     * again. A pipeline's conflict can only be an entry whose receipt is gone, and {@code STALE} would deny that it is logged.
+     */
+    private static Verdict conflict(Entry entry, @Nullable Verdict refusal) {
+        return entry.window() == 0 && (refusal == Verdict.STALE || refusal == Verdict.OVERLOADED)
+                ? refusal
+                : Verdict.CONFLICT;
     }
 
     private Receipt stage(Entry entry) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** One shard's owners in turn, on a backend in memory that a test can tamper with. */
@@ -65,10 +66,14 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     }
 
     private Answer append(ProducerId producer, long sequence, int window) {
+        return append(producer, sequence, window, null);
+    }
+
+    private Answer append(ProducerId producer, long sequence, int window, @Nullable Verdict refusal) {
         Entry entry = Entry.of(0, List.of(Write.delete("p", "a")));
         entry.number(producer, sequence, window);
         List<Answer> answers = new ArrayList<>();
-        log.offer(entry, (place, verdict, position, at) -> answers.add(new Answer(verdict, position, at)), 0, null);
+        log.offer(entry, (place, verdict, position, at) -> answers.add(new Answer(verdict, position, at)), 0, refusal);
         log.flush();
         open().confirm();
         log.tidy();
@@ -107,6 +112,19 @@ class ShardLogTest implements ShardLog.Owner, Backend {
         assertThat(open().blocks).allMatch(block -> block.size() < 512);
         takeOver();
         assertRemembers(producers);
+    }
+
+    /** A pipeline that hears {@code STALE} sends the entry's writes to other shards. */
+    @Test
+    void aPipelinesLoggedEntryIsNeverCalledStale() {
+        tuning = new LogTuning(1000, Duration.ofDays(1), 1, 10, 1024, 256);
+        takeOver();
+        ProducerId producer = ProducerId.issue(node);
+        for (int sequence = 1; sequence <= 4; sequence++) {
+            append(producer, sequence, sequence);
+        }
+
+        assertThat(append(producer, 1, 1, Verdict.STALE).verdict()).isEqualTo(Verdict.CONFLICT);
     }
 
     @Test
