@@ -45,22 +45,22 @@ public final class IndexClient {
     private final Access access;
     private final DocumentClient documents;
     private final NameChanger changer;
-    private final String caller;
+    private final Principal caller;
 
     public IndexClient(DocumentClient documents, Log log) {
-        this(documents, new NameChanger(documents, new DropFinisher(documents.access, log)), Principal.CLUSTER.name());
+        this(documents, new NameChanger(documents, new DropFinisher(documents.access, log)), Principal.CLUSTER);
     }
 
-    private IndexClient(DocumentClient documents, NameChanger changer, String caller) {
+    private IndexClient(DocumentClient documents, NameChanger changer, Principal caller) {
         this.access = documents.access;
         this.documents = documents;
         this.changer = changer;
         this.caller = caller;
     }
 
-    /** The same client, whose changes the history puts down to this caller. */
+    /** The same client, with this caller's rights, and whose changes the history puts down to it. */
     public IndexClient by(Principal caller) {
-        return new IndexClient(documents, changer, caller.name());
+        return new IndexClient(documents, changer, caller);
     }
 
     /** {@code PUT /INDEX}. */
@@ -73,15 +73,24 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
-                    return changer.changeOnceApplied(caller, change -> {
+                    return changer.changeOnceApplied(caller.name(), change -> {
                         change.create(access.mappings, index, fields);
                         Json.members("aliases", aliases)
-                                .forEach(alias -> change.addAlias(
-                                        alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
+                                .forEach(alias -> join(change, alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
                     });
                 })
                 .thenApply(done -> JsonReply.of(
                         200, acknowledgement().put("shards_acknowledged", true).put("index", index)));
+    }
+
+    /** A further index changes what an alias's searches find, and can take its writes or stop them. */
+    private void join(NameChange change, String alias, Names.Target target) {
+        if (Names.isAlias(change.before(), alias) && !caller.may(Principal.Right.OPERATE)) {
+            throw new Failure(
+                    Failure.Kind.FORBIDDEN,
+                    caller.lacks(Principal.Right.OPERATE) + ", so it cannot change the alias [" + alias + "]");
+        }
+        change.addAlias(alias, target);
     }
 
     private static Map<String, Field> parseFields(JsonNode request) {
@@ -98,7 +107,7 @@ public final class IndexClient {
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
                 .thenCompose(ready -> changer.change(
-                        caller,
+                        caller.name(),
                         change -> plainNames(list).stream()
                                 .filter(index -> !evenIfAbsent
                                         || Names.isClearing(change.before(), index)
@@ -222,7 +231,7 @@ public final class IndexClient {
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
-        return changer.changeOnceApplied(caller, plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
+        return changer.changeOnceApplied(caller.name(), plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     private static ObjectNode acknowledgement() {

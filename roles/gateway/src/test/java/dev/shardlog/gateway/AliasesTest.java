@@ -34,8 +34,11 @@ class AliasesTest {
     }
 
     private CompletableFuture<Served.Answer> start(String method, String path, String body) {
-        return served.start(
-                method, path, body.replace('\'', '"').getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
+        return start(Served.TOKEN, method, path, body);
+    }
+
+    private CompletableFuture<Served.Answer> start(String token, String method, String path, String body) {
+        return served.start(method, path, body.replace('\'', '"').getBytes(UTF_8), "Authorization", "Bearer " + token);
     }
 
     @Test
@@ -64,8 +67,7 @@ class AliasesTest {
                 .json()
                 .required("token")
                 .stringValue();
-        served.start("POST", "/_aliases", SWAP.replace('\'', '"').getBytes(UTF_8), "Authorization", "Bearer " + token)
-                .join();
+        start(token, "POST", "/_aliases", SWAP).join();
         served.send("DELETE", "/shop-1,shop-2", "");
 
         assertThat(served.get("/_log/history").json().required("history"))
@@ -74,6 +76,24 @@ class AliasesTest {
                 .endsWith(
                         "nightly: pointed the alias live at shop-2",
                         "cluster: deleted the indexes shop-1, shop-2, removed the alias live");
+    }
+
+    @Test
+    void aNewIndexJoinsAnAliasThatExistsOnlyWithTheRightToOperate() {
+        String token = served.send("PUT", "/_tokens/feed", "{'rights':['write']}")
+                .json()
+                .required("token")
+                .stringValue();
+
+        start(token, "PUT", "/shop-3", "{'aliases':{'live':{'is_write_index':true}}}")
+                .join()
+                .isRefusal(403, "lacks the right 'operate'");
+        assertThat(indexesOf("live")).containsExactly("shop-1");
+
+        start(token, "PUT", "/shop-3", "{'aliases':{'fresh':{}}}").join();
+        assertThat(indexesOf("fresh")).containsExactly("shop-3");
+        served.send("PUT", "/shop-4", "{'aliases':{'live':{}}}");
+        assertThat(indexesOf("live")).containsExactly("shop-1", "shop-4");
     }
 
     @Test
