@@ -138,6 +138,10 @@ final class Delivery {
             if (missing.isEmpty()) {
                 return Done.now();
             }
+            // Its sender has gone on, and the rest could land behind later writes to the same documents.
+            if (found.values().stream().anyMatch(last -> last.sequence() > request.sequence())) {
+                throw superseded();
+            }
             ProducerId successor = producer.continued(
                     request.sequence(),
                     requireNonNull(acks[logged.getFirst().placeOf(0)]).timestamp());
@@ -205,7 +209,11 @@ final class Delivery {
                 return layout;
             }
         }
-        throw Failure.conflict("the log has a later sequence than " + request.sequence()
+        throw superseded();
+    }
+
+    private Failure superseded() {
+        return Failure.conflict("the log has a later sequence than " + request.sequence()
                 + " from this producer, or the same one with other content");
     }
 

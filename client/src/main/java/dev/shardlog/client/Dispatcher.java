@@ -1,16 +1,15 @@
 package dev.shardlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.client.Submission.Part;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>When a name that the producer uses has changed, new calls are held until every lane is empty or was refused as stale.
  * What is left in the lanes then is not in the log and never will be, so it can be split again. The last call with a
  * logged write was made before the change was complete. So it and those before it stay with their old index, and the later
- * ones go to the new one, which keeps the producer's order. Only writes whose index has been deleted cannot stay.
+ * ones go to the new one, which keeps the producer's order.
+ *
+ * <p>Writes whose index has been deleted cannot stay, and go to the new one too. No later write may be there before them. So
+ * the later calls wait for those that stayed, and a producer that may have got ahead of itself under another name fails.
  */
 final class Dispatcher implements Flow.Listener {
     /** @param writes those that are in no lane, by place, each with the index that it was last resolved to */
@@ -31,8 +33,7 @@ final class Dispatcher implements Flow.Listener {
     private final Loop loop;
     private final Router router;
     private final NavigableMap<Long, Held> held = new TreeMap<>();
-    private final Set<String> names = new HashSet<>();
-    private String lastName = "";
+    private final Destinations destinations = new Destinations();
     private long calls;
     private long lastLoggedCall;
     /** The router's aliases are known to be no older than this call. */
@@ -40,6 +41,9 @@ final class Dispatcher implements Flow.Listener {
 
     private boolean confirming;
     private boolean draining;
+
+    /** Whether the lanes may hold writes for an index that their name has left. */
+    private boolean hasStayers;
 
     Dispatcher(Loop loop, Router router, ProducerOptions options) {
         this.loop = loop;
@@ -53,21 +57,21 @@ final class Dispatcher implements Flow.Listener {
         Failure failure = flow.failure();
         if (failure != null) {
             submission.result.completeExceptionally(failure);
-        } else if (resolvedBy != null && resolvedBy.version() == flow.aliases.version() && held.isEmpty()) {
-            dispatch(submission, parts);
+        } else if (resolvedBy != null
+                && resolvedBy.version() == flow.aliases.version()
+                && held.isEmpty()
+                && !hasStayers) {
+            for (int place = 0; place < submission.size(); place++) {
+                destinations.note(submission.nameOf(place), resolvedBy, submission.number);
+            }
+            dispatch(parts);
         } else {
             parts.forEach(part -> hold(part, part.takeEntry().writes()));
             advance();
         }
     }
 
-    private void dispatch(Submission submission, List<Part> parts) {
-        for (int place = 0; place < submission.size(); place++) {
-            if (!submission.nameOf(place).equals(lastName)) {
-                lastName = submission.nameOf(place);
-                names.add(lastName);
-            }
-        }
+    private void dispatch(List<Part> parts) {
         long nowNs = loop.nowNs();
         for (Part part : parts) {
             flow.lane(loop, router, part.shard).add(part, nowNs);
@@ -86,7 +90,7 @@ final class Dispatcher implements Flow.Listener {
     @Override
     public void logged(long call) {
         lastLoggedCall = Math.max(lastLoggedCall, call);
-        if (draining) {
+        if (draining || hasStayers) {
             advance();
         }
     }
@@ -109,11 +113,13 @@ final class Dispatcher implements Flow.Listener {
         }
         for (Map.Entry<Long, Held> first = held.firstEntry(); first != null; first = held.firstEntry()) {
             Submission submission = first.getValue().submission();
+            if (submission.number > lastLoggedCall && awaitsStayers()) {
+                return;
+            }
             @Nullable Write[] writes = first.getValue().writes().clone();
             String homeless = resolve(submission, writes);
             if (homeless == null) {
-                held.remove(first.getKey());
-                dispatch(submission, submission.split(writes, router.routes().shards()));
+                redispatch(first.getValue(), writes);
             } else if (submission.number > confirmedCall) {
                 confirm();
                 return;
@@ -126,22 +132,51 @@ final class Dispatcher implements Flow.Listener {
         }
     }
 
+    private boolean awaitsStayers() {
+        hasStayers = hasStayers && !flow.lanes().stream().allMatch(ShardQueue::isEmpty);
+        return hasStayers;
+    }
+
+    private void redispatch(Held call, @Nullable Write[] writes) {
+        Submission submission = call.submission();
+        for (int place = 0; place < writes.length; place++) {
+            Write write = writes[place];
+            if (write != null
+                    && !write.index()
+                            .equals(requireNonNull(call.writes()[place]).index())
+                    && destinations.wroteSince(write.index(), submission.number)) {
+                flow.fail(Failure.conflict("the index of [" + submission.nameOf(place)
+                        + "] has been deleted, and its writes" + " would reach [" + write.index()
+                        + "] out of order, since this producer writes there too"));
+                return;
+            }
+        }
+        for (int place = 0; place < writes.length; place++) {
+            Write write = writes[place];
+            if (write != null) {
+                destinations.note(submission.nameOf(place), write.index(), submission.number);
+                hasStayers |= !write.index().equals(flow.aliases.indexOf(submission.nameOf(place)));
+            }
+        }
+        held.remove(submission.number);
+        dispatch(submission.split(writes, router.routes().shards()));
+    }
+
     /** Returns false while some lane may still log an entry by the old aliases. */
     private boolean adopt(Aliases latest) {
         if (latest.version() == flow.aliases.version()) {
             return true;
         }
-        draining = draining
-                || names.stream()
-                        .anyMatch(name -> !Objects.equals(
-                                flow.aliases.byName().get(name), latest.byName().get(name)));
+        draining = draining || destinations.differ(flow.aliases, latest);
         if (draining) {
             if (!flow.lanes().stream().allMatch(ShardQueue::isDrained)) {
                 return false;
             }
             flow.lanes().forEach(lane -> lane.takeBack(this::hold));
+            destinations.forgetAfter(lastLoggedCall);
             draining = false;
         }
+        destinations.aliasesChanged();
         flow.aliases = latest;
         flow.lanes().forEach(ShardQueue::aliasesChanged);
         return true;

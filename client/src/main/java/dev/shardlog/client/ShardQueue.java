@@ -239,6 +239,11 @@ final class ShardQueue {
         return oldest == null || oldest.staleAt == flow.aliases.version();
     }
 
+    /** Whether all that it was given is in the log. */
+    boolean isEmpty() {
+        return oldestUnsettled() == null;
+    }
+
     private @Nullable PendingEntry oldestUnsettled() {
         return Stream.concat(sent.stream(), unsent.stream())
                 .filter(entry -> !entry.settled)

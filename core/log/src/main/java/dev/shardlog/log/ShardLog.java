@@ -127,10 +127,7 @@ public final class ShardLog {
         switch (producers.match(entry, now)) {
             case ProducerTable.Refused(Verdict verdict, long forgottenSequence) ->
                 waiter.answer(
-                        place,
-                        verdict == Verdict.CONFLICT ? conflict(entry, refusal) : verdict,
-                        forgottenSequence,
-                        0);
+                        place, verdict == Verdict.CONFLICT ? conflict(entry, refusal) : verdict, forgottenSequence, 0);
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
                 if (original.position < released) {

@@ -76,7 +76,8 @@ public final class IndexClient {
                     return changer.changeOnceApplied(caller.name(), change -> {
                         change.create(access.mappings, index, fields);
                         Json.members("aliases", aliases)
-                                .forEach(alias -> join(change, alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
+                                .forEach(alias ->
+                                        join(change, alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
                     });
                 })
                 .thenApply(done -> JsonReply.of(

@@ -11,6 +11,8 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.Router;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
@@ -233,6 +235,107 @@ class AliasWritesTest {
 
         assertThat(indexesOf(writes, scene.world.await(before))).containsOnly("old");
         assertThat(indexesOf(later, scene.world.await(after))).containsOnly("new");
+    }
+
+    /** A write whose shard is the first one in the index {@code old}, and has another writer in {@code new}. */
+    private Write heldOnlyInOld() {
+        return scene.writes(SHOP, 200).stream()
+                .filter(write -> write.to("old").shard(6) == 0 && !isHeld(write.to("new")))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Write neverHeld() {
+        return scene.writes(SHOP, 200).stream()
+                .filter(write -> !isHeld(write.to("old")) && !isHeld(write.to("new")))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private boolean isHeld(Write write) {
+        ClusterState state = scene.cluster.state();
+        return state.shard(write.shard(6)).owner().equals(state.shard(0).owner());
+    }
+
+    @Test
+    void aWriteThatStayedIsNotPassedWhenTheOldIndexIsDeletedAfterTheSwap() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes(SHOP, 1)));
+        Write price = heldOnlyInOld();
+        Wires.Rule beforeSwap = holdAppends("java");
+        CompletableFuture<List<Ack>> earlier = java.append(List.of(price, neverHeld()));
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(pointing("new"));
+        long swapped = AliasHistory.storedVersion(scene.cluster.state());
+        Wires.Rule stayer = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof Append append
+                        && append.aliases() == swapped
+                        && message.to().equals(scene.cluster.state().shard(0).owner()));
+        beforeSwap.lift();
+        CompletableFuture<List<Ack>> later = java.append(List.of(price));
+        scene.world.runFor(Duration.ofMillis(500));
+        scene.change(deleting("old"));
+        assertThat(stayer.hits()).isPositive();
+        stayer.lift();
+
+        Ack older = scene.world.await(earlier).getFirst();
+        Ack newer = scene.world.await(later).getFirst();
+        assertThat(older.shard())
+                .isEqualTo(newer.shard())
+                .isEqualTo(price.to("new").shard(6));
+        assertThat(older.position()).isLessThan(newer.position());
+    }
+
+    @Test
+    void aProducerFailsRatherThanMoveAWriteBehindItsOwnLaterOneToTheNewIndex() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes(SHOP, 1)));
+        Write price = heldOnlyInOld();
+        Wires.Rule held = holdAppends("java");
+        CompletableFuture<List<Ack>> earlier = java.append(List.of(price));
+        List<Ack> later = scene.world.await(java.append(List.of(price.to("new"))));
+        scene.change(pointing("new").andThen(deleting("old")));
+        held.lift();
+
+        assertThatThrownBy(() -> scene.world.await(earlier)).hasMessageContaining("out of order");
+        assertThat(indexesOf(List.of(price), later)).containsOnly("new");
+    }
+
+    @Test
+    void itGoesOnIfItsOwnWritesToTheNewIndexCameFirst() {
+        scene.change(pointing("old"));
+        Producer java = scene.producer("java");
+        scene.world.await(java.append(scene.writes("new", 30)));
+        Wires.Rule held = holdAppends("java");
+        List<Write> both = List.of(heldOnlyInOld(), neverHeld());
+        CompletableFuture<List<Ack>> acks = java.append(both);
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(pointing("new").andThen(deleting("old")));
+        held.lift();
+
+        assertThat(indexesOf(both, scene.world.await(acks))).containsExactly("new", "old");
+    }
+
+    @Test
+    void theRestOfAnAbandonedRequestDoesNotFollowALaterOneIntoTheNewIndex() {
+        scene.change(pointing("old"));
+        Write price = heldOnlyInOld();
+        Write logged = scene.writes(SHOP, 200).stream()
+                .filter(write -> !isHeld(write.to("old"))
+                        && write.to("old").shard(6) != price.to("new").shard(6))
+                .findFirst()
+                .orElseThrow();
+        append(first, 1, scene.writes("other", 1));
+        holdAppends("gateway-1");
+        assertThatThrownBy(() -> append(first, 2, List.of(price, logged))).hasMessageContaining("in time");
+        scene.change(pointing("new").andThen(deleting("old")));
+        List<Ack> later = append(second, 3, List.of(price));
+
+        assertThatThrownBy(() -> append(second, 2, List.of(price, logged))).hasMessageContaining("later sequence");
+        assertThat(indexesOf(List.of(price), later)).containsOnly("new");
     }
 
     @Test
