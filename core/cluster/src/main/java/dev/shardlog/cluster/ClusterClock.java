@@ -7,6 +7,7 @@ import dev.shardlog.runtime.WireName;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +21,8 @@ import java.util.function.Supplier;
  * The cluster's time: the median of five members' wall clocks, read once a second and carried on by this node's
  * monotonic clock. Whatever is dated or aged goes by it, so one wrong clock changes nothing, not even on its own node.
  *
- * <p>All nodes read the same members, so they agree. No leader takes part, and a node that reaches too few clocks keeps
- * the time that it has.
+ * <p>All nodes read the same members, so they agree. No leader takes part. A source that is silent or missing votes for
+ * the last median, so it takes three clocks to move a node's time, however few of them answer.
  */
 public final class ClusterClock {
     /** To any node. The answer is its wall clock, in microseconds. */
@@ -54,6 +55,9 @@ public final class ClusterClock {
 
     /** The cluster's time less the monotonic clock's. Readings are kept in the same form, so they do not age. */
     private volatile long offsetMicros = UNSET;
+
+    /** The last median of a quorum. */
+    private long medianMicros = UNSET;
 
     private String self = "";
     private long startedNs;
@@ -102,24 +106,32 @@ public final class ClusterClock {
     }
 
     private void read() {
-        new Round(sources(state.get())).begin();
+        new Round(sources(state.get().members().values())).begin();
     }
 
-    /** Processes on one machine share its clock, so the sources are spread over hosts and zones. */
-    static List<Member> sources(ClusterState state) {
+    /**
+     * Processes on one machine share its clock, so the sources are spread over hosts and zones. In a cluster with enough
+     * hosts to outvote one, none of them gives a quorum, even while the others are down.
+     */
+    static List<Member> sources(Collection<Member> members) {
         List<Member> left = new ArrayList<>(
-                state.members().values().stream().filter(Member::up).toList());
+                members.stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
+        boolean spansHosts = members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
-                .thenComparingLong(member ->
-                        sharing(chosen, member, other -> other.address().host()))
+                .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))
                 .thenComparing(Member::name);
         while (chosen.size() < SOURCES && !left.isEmpty()) {
             chosen.add(left.stream().min(preferred).orElseThrow());
             left.remove(chosen.getLast());
+            left.removeIf(member -> spansHosts && sharing(chosen, member, ClusterClock::hostOf) >= QUORUM - 1);
         }
         return chosen;
+    }
+
+    private static String hostOf(Member member) {
+        return member.address().host();
     }
 
     private static long sharing(List<Member> chosen, Member member, Function<Member, String> place) {
@@ -168,7 +180,7 @@ public final class ClusterClock {
             open--;
             // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
             if (readings.size() >= QUORUM && (open == 0 || (!isSet() && allAgree(readings)))) {
-                adopt(lowerMedian(readings));
+                adopt(readings);
             } else if (open == 0 && !isSet()) {
                 settleForLess();
             }
@@ -185,12 +197,20 @@ public final class ClusterClock {
             }
             if (votes.size() >= QUORUM
                     || (votes.size() == 2 && (allAgree(votes) || loop.hasElapsed(startedNs, TIE_PATIENCE)))) {
-                adopt(lowerMedian(votes));
+                adopt(votes);
             }
         }
     }
 
-    private void adopt(long median) {
+    private void adopt(List<Long> cast) {
+        List<Long> votes = new ArrayList<>(cast);
+        while (medianMicros != UNSET && votes.size() < SOURCES) {
+            votes.add(medianMicros);
+        }
+        long median = lowerMedian(votes);
+        if (votes.size() >= QUORUM) {
+            medianMicros = median;
+        }
         long own = ownOffset();
         offsetMicros = allAgree(List.of(median, own)) ? own : median;
     }

@@ -4,6 +4,7 @@ import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ClusterClock;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.ProducerId;
@@ -104,6 +105,20 @@ class WrongClockTest {
         scene.runMillis(300);
         assertThat(scene.world.await(observer.conditions()).get("broker-1").problems())
                 .isEmpty();
+    }
+
+    @Test
+    void twoWrongClocksDoNotOutvoteThreeOfWhichTwoAreSilent() {
+        String writer = scene.owner(0);
+        List<String> members = scene.cluster.names(Role.METADATA);
+        scene.world
+                .wires()
+                .drop(message -> message.request() instanceof ClusterClock.ReadClock
+                        && message.from().equals(writer)
+                        && !members.contains(message.to()));
+        members.subList(0, 2).forEach(name -> scene.cluster.node(name).skewClock(Duration.ofDays(2)));
+        scene.runMillis(8000);
+        assertDatedRightly();
     }
 
     @Test
