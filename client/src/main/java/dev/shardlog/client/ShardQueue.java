@@ -139,8 +139,14 @@ final class ShardQueue {
                 attempt.shipment().staleAt = Math.max(attempt.shipment().staleAt, attempt.aliases());
                 failed(attempt, Failure.retryable("shard " + shard + " has later aliases"));
             }
+            // A pipeline's id has the cluster's date, so it is more likely the writer's time that is wrong.
             case DATED_AHEAD ->
-                flow.fail(Failure.invalid("the producer's id is dated ahead; get one from POST /_log/producers"));
+                failed(
+                        attempt,
+                        pipelined
+                                ? Failure.retryable("shard " + shard + " takes the producer's id to be dated ahead")
+                                : Failure.invalid(
+                                        "the producer's id is dated ahead; get one from POST /_log/producers"));
             case TOO_MANY_KEYS ->
                 failed(
                         attempt,
@@ -159,20 +165,30 @@ final class ShardQueue {
     /**
      * The shard has forgotten producers like this one, which may have logged sequences up to {@code lastDoubtful}. If this
      * lane knows that none of its waiting entries is among those, it numbers them past that. It keeps its id, so the shard
-     * takes no late copy with an old number as well.
+     * takes no late copy with an old number as well. If no number is high enough, the old id is refused for good, and the
+     * lane takes another.
      */
     private void forgotten(Attempt attempt, long lastDoubtful) {
         PendingEntry oldest = attempt.shipment();
         if (pipelined && !oldest.equals(oldestUnsettled())) {
             failed(attempt, Failure.retryable("shard " + shard + " is delayed"));
-        } else if (!pipelined || oldest.mayLand() || oldest.isAcknowledged() || lastDoubtful > Long.MAX_VALUE / 2) {
+        } else if (!pipelined || oldest.mayLand() || oldest.isAcknowledged()) {
             flow.fail(expired(shard));
+        } else if (lastDoubtful <= Long.MAX_VALUE / 2) {
+            renumberPast(Math.max(lastDoubtful, lastSequence), oldest);
         } else {
-            long shift = Math.max(lastDoubtful, lastSequence) + 1 - oldest.sequence;
-            startOver();
-            unsent.forEach(entry -> entry.sequence += shift);
-            lastSequence += shift;
+            producer = router.issueProducer();
+            renumberPast(lastSequence, oldest);
+            retry(oldest, Failure.retryable("shard " + shard + " takes new producers for forgotten ones"));
         }
+    }
+
+    /** Answers to the old numbers are ignored from now on. */
+    private void renumberPast(long sequence, PendingEntry oldest) {
+        long shift = sequence + 1 - oldest.sequence;
+        startOver();
+        unsent.forEach(entry -> entry.sequence += shift);
+        lastSequence += shift;
     }
 
     static Failure expired(int shard) {
@@ -207,14 +223,17 @@ final class ShardQueue {
     }
 
     void failed(Attempt attempt, Failure cause) {
-        if (attempt.round() != round || attempt.shipment().settled || flow.failure() != null) {
-            return;
+        if (attempt.round() == round && !attempt.shipment().settled && flow.failure() == null) {
+            retry(attempt.shipment(), cause);
         }
-        attempt.shipment().setback = cause;
+    }
+
+    private void retry(PendingEntry shipment, Failure cause) {
+        shipment.setback = cause;
         ProducerOptions options = flow.options;
         if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
-        } else if (loop.hasElapsed(attempt.shipment().queuedNs, options.patience())) {
+        } else if (loop.hasElapsed(shipment.queuedNs, options.patience())) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));
         } else {
             goBack();

@@ -114,10 +114,10 @@ public final class ClusterClock {
      * hosts to outvote one, none of them gives a quorum, even while the others are down.
      */
     static List<Member> sources(Collection<Member> members) {
-        List<Member> left = new ArrayList<>(
-                members.stream().filter(Member::up).toList());
+        List<Member> left = new ArrayList<>(members.stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
-        boolean spansHosts = members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
+        boolean spansHosts =
+                members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
                 .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))

@@ -16,7 +16,8 @@ class ClusterClockTest {
         for (String host : hosts) {
             for (Role role : Role.values()) {
                 Liveness liveness = host.equals(down) ? Liveness.DOWN : Liveness.UP;
-                members.add(new Member(role + host, role, host, "", new Address(host, members.size() + 1), "", 1, liveness));
+                members.add(new Member(
+                        role + host, role, host, "", new Address(host, members.size() + 1), "", 1, liveness));
             }
         }
         return ClusterClock.sources(members).stream()

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * has counted further than they did, is told apart from them.
  *
  * <pre>
- * | ranges:4 | range...
+ * | misdated until:8 | ranges:4 | range...
  * range: | first issued:8 | last issued:8 | last sequence:8
  * </pre>
  */
@@ -32,14 +32,29 @@ final class ForgottenProducers {
     private List<Range> ranges = new ArrayList<>();
     private boolean grown;
 
+    /** A wrong clock may have issued forgotten producers with any date up to this. */
+    private long misdatedUntil;
+
     /** Call {@link #compact} after a round of these. */
     void add(long fromMicros, long toMicros, long lastSequence) {
         ranges.add(new Range(fromMicros, toMicros, lastSequence));
         grown = true;
     }
 
+    /**
+     * Covers every producer issued up to {@code untilMicros}. If that lies ahead, it is a wrong clock's date, and right ones
+     * will give the same dates to new producers. So an id from that span is covered only while it is dated ahead.
+     */
+    void addAllUntil(long untilMicros, long nowMicros) {
+        add(0, Math.min(untilMicros, nowMicros), Long.MAX_VALUE);
+        misdatedUntil = untilMicros;
+    }
+
     /** The highest sequence that a forgotten producer of this date may have logged; 0 if there is none. */
-    long lastSequence(long issuedMicros) {
+    long lastSequence(long issuedMicros, boolean isAhead) {
+        if (isAhead && issuedMicros <= misdatedUntil) {
+            return Long.MAX_VALUE;
+        }
         long last = 0;
         for (Range range : ranges) {
             if (range.from() <= issuedMicros && issuedMicros <= range.to()) {
@@ -92,15 +107,16 @@ final class ForgottenProducers {
     }
 
     int encodedBytes() {
-        return Integer.BYTES + RANGE_BYTES * ranges.size();
+        return Long.BYTES + Integer.BYTES + RANGE_BYTES * ranges.size();
     }
 
     void encode(ByteBuffer out) {
-        out.putInt(ranges.size());
+        out.putLong(misdatedUntil).putInt(ranges.size());
         ranges.forEach(range -> out.putLong(range.from()).putLong(range.to()).putLong(range.lastSequence()));
     }
 
     void decode(ByteBuffer in) {
+        misdatedUntil = in.getLong();
         for (int left = in.getInt(); left > 0; left--) {
             ranges.add(new Range(in.getLong(), in.getLong(), in.getLong()));
         }

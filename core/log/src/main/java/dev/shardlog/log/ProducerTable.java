@@ -86,7 +86,7 @@ final class ProducerTable {
     /** A table for a shard whose checkpoints are lost. It refuses every producer issued so far. */
     static ProducerTable forgetting(LogTuning tuning, long nowMicros) {
         ProducerTable table = new ProducerTable(tuning);
-        table.forgotten.add(0, nowMicros, Long.MAX_VALUE);
+        table.forgotten.addAllUntil(nowMicros, nowMicros);
         return table;
     }
 
@@ -97,9 +97,10 @@ final class ProducerTable {
 
     static ProducerTable restore(LogTuning tuning, ByteBuffer checkpoint, long nowMicros) {
         long layout = checkpoint.position(Long.BYTES).getLong();
-        // A watermark that lies ahead is a wrong clock's, and would refuse every producer until then.
-        ProducerTable table =
-                layout > 0 ? forgetting(tuning, Math.min(layout - 1, nowMicros)) : new ProducerTable(tuning);
+        ProducerTable table = new ProducerTable(tuning);
+        if (layout > 0) {
+            table.forgotten.addAllUntil(layout - 1, nowMicros);
+        }
         List<Map.Entry<ProducerId, Receipt>> oldKeys = new ArrayList<>();
         for (int producers = checkpoint.getInt(); producers > 0; producers--) {
             ProducerId producer = new ProducerId(checkpoint.getLong(), checkpoint.getLong());
@@ -148,20 +149,23 @@ final class ProducerTable {
 
     private Match matchUnknown(Entry entry, long nowMicros) {
         long issuedMicros = entry.producer().issuedMicros();
-        long forgottenSequence = forgotten.lastSequence(issuedMicros);
+        boolean isAhead = isAhead(entry.producer(), nowMicros);
+        long forgottenSequence = forgotten.lastSequence(issuedMicros, isAhead);
         if (entry.sequence() <= forgottenSequence) {
             return new Refused(Verdict.EXPIRED, forgottenSequence);
         }
-        boolean isAhead = issuedMicros > nowMicros + AHEAD_MICROS;
         if (isAhead && (issuedMicros > nowMicros + FAR_AHEAD_MICROS || datedAhead >= tuning.producers() / 8)) {
             return new Refused(Verdict.DATED_AHEAD);
         }
         // A window of 1 says that every earlier entry has been acknowledged, so a forgotten pipeline can go on.
-        boolean resumes = forgottenSequence > 0 && entry.window() == 1;
-        if (entry.window() > 0 && entry.sequence() != 1 && !resumes) {
+        if (entry.window() > 1 && entry.sequence() != 1) {
             return new Refused(Verdict.OUT_OF_ORDER);
         }
         return histories.size() - datedAhead >= tuning.producers() * 5L / 4 ? new Refused(Verdict.OVERLOADED) : FRESH;
+    }
+
+    private static boolean isAhead(ProducerId producer, long nowMicros) {
+        return producer.issuedMicros() > nowMicros + AHEAD_MICROS;
     }
 
     private Match matchKey(Entry entry, Now now) {
@@ -195,7 +199,7 @@ final class ProducerTable {
         if (history == null) {
             history = new Receipts();
             histories.put(producer, history);
-            datedAhead += producer.issuedMicros() > nowMicros + AHEAD_MICROS ? 1 : 0;
+            datedAhead += isAhead(producer, nowMicros) ? 1 : 0;
         }
         addedSinceSweep++;
         return history.add(entry.sequence(), position, timestamp, entry.checksum(), entry.window());
@@ -211,7 +215,7 @@ final class ProducerTable {
         }
         long atMost = producer.isKey()
                 ? (hasExpired(producer, now) ? 1 : 0)
-                : forgotten.lastSequence(producer.issuedMicros());
+                : forgotten.lastSequence(producer.issuedMicros(), isAhead(producer, now.clusterMicros()));
         return new Last(shard, atMost, 0, atMost > 0);
     }
 
@@ -239,18 +243,18 @@ final class ProducerTable {
         firstSweepMicros = Math.min(firstSweepMicros, now.shardMicros());
         lastSweepMicros = now.shardMicros();
         addedSinceSweep = 0;
-        long aheadMicros = now.clusterMicros() + AHEAD_MICROS;
-        long farMicros = now.clusterMicros() + FAR_AHEAD_MICROS;
+        // By the shard's time, which never falls: these go without a trace, so they must stay refused.
+        long farMicros = now.shardMicros() + FAR_AHEAD_MICROS;
         histories
                 .entrySet()
                 .removeIf(known -> known.getKey().issuedMicros() > farMicros
                         && known.getValue().last().position < released);
         datedAhead = (int) histories.keySet().stream()
-                .filter(producer -> producer.issuedMicros() > aheadMicros)
+                .filter(producer -> isAhead(producer, now.clusterMicros()))
                 .count();
 
         long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
-        long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(aheadMicros) : 0;
+        long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(now.clusterMicros()) : 0;
         histories.entrySet().removeIf(known -> {
             Receipt last = known.getValue().last();
             long issuedMicros = known.getKey().issuedMicros();
@@ -267,9 +271,9 @@ final class ProducerTable {
         dropReceipts(released, now.shardMicros());
     }
 
-    private long lastPositionOfIdlestKept(long aheadMicros) {
+    private long lastPositionOfIdlestKept(long nowMicros) {
         long[] positions = histories.entrySet().stream()
-                .filter(known -> known.getKey().issuedMicros() <= aheadMicros)
+                .filter(known -> !isAhead(known.getKey(), nowMicros))
                 .mapToLong(known -> known.getValue().last().position)
                 .sorted()
                 .toArray();

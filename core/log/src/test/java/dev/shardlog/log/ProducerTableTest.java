@@ -228,9 +228,25 @@ class ProducerTableTest {
                 .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
     }
 
-    /** Release 0.2.0 wrote this checkpoint after a clock that was two days ahead had raised both of its watermarks. */
     @Test
-    void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
+    void aClusterWhoseTimeFallsBackByDecadesForgetsNoProducer() {
+        long rightMicros = 20_000 * DAY;
+        nowMicros = rightMicros;
+        Entry entry = entry(new ProducerId(rightMicros - 1, 1), 1, 0);
+        offer(entry);
+        table.sweep(next, new Now(0, rightMicros));
+        assertThat(offer(entry)).isInstanceOf(ProducerTable.Resend.class);
+    }
+
+    /** An earlier owner told it to count past some forgotten producers, whom this one has summed up otherwise. */
+    @Test
+    void aRenumberedPipelineGoesOnWithAnOwnerThatHasNothingAgainstIt() {
+        assertThat(offer(entry(PRODUCER, 9, 2))).isEqualTo(new ProducerTable.Refused(Verdict.OUT_OF_ORDER));
+        assertThat(offer(entry(PRODUCER, 8, 1))).isEqualTo(FRESH);
+    }
+
+    /** Release 0.2.0 wrote this checkpoint after a clock that was two days ahead had raised both of its watermarks. */
+    private void restoreMisdated() {
         byte[] old = HexFormat.of()
                 .parseHex("0000000000000005000000283baec0010000000300000000000000320000000000000002000000010000000000"
                         + "0000030000000000000004000000000000038489bbd3f8fffffffffffffc7c0000000000000007000000010000"
@@ -239,6 +255,23 @@ class ProducerTableTest {
         table = ProducerTable.restore(TUNING, ByteBuffer.wrap(old), nowMicros);
         next = 5;
         table = restored(next);
+    }
+
+    @Test
+    void aForgottenProducerThatTheWrongClockIssuedIsRefusedWhileItsDateLiesAhead() {
+        restoreMisdated();
+        ProducerId misdated = new ProducerId(2 * DAY, 1);
+        nowMicros += DAY;
+        assertThat(offer(entry(misdated, 1, 0))).isEqualTo(EXPIRED);
+        assertThat(table.lastEntry(0, misdated, next, new Now(nowMicros, nowMicros))
+                        .forgotten())
+                .isTrue();
+        assertThat(offer(entry(new ProducerId(nowMicros + 2_000_000, 1), 1, 0))).isEqualTo(FRESH);
+    }
+
+    @Test
+    void aWatermarkThatAWrongClockRaisedRefusesOnlyWhatWasIssuedBeforeNow() {
+        restoreMisdated();
         assertThat(List.of(
                         entry(ProducerId.claiming(7), 1, 0),
                         entry(ProducerId.claimed(7, 900), 1, 0),
@@ -307,6 +340,20 @@ class ProducerTableTest {
         batch.decode(0, records);
         assertThat(records).extracting(LogRecord::rules).containsExactly(200);
         assertThat(batch.checkpoint()).isEqualTo(ByteBuffer.wrap(table.checkpoint(5)));
+    }
+
+    /** These bytes are in stored logs: a producer, a forgotten one that had counted to 3, and a key. */
+    @Test
+    void aCheckpointKeepsItsLayout() {
+        offer(entry(new ProducerId(50, 2), 3, 0));
+        sweep(next, DAY);
+        offer(entry(PRODUCER, 1, 0));
+        offer(entry(ProducerId.claiming(7), 1, 0));
+        assertThat(HexFormat.of().formatHex(table.checkpoint(next)))
+                .isEqualTo("0000000000000003fffffffffffffffe0000000100000000000000640000000000000001000000010000000000"
+                        + "0000010000000000000001000000141dd760006880a30f00000000000000000000000100000000000000320000"
+                        + "000000000032000000000000000300000001800000000000000100000000000000070000000000000002000000"
+                        + "141dd760006880a30f");
     }
 
     /** These bytes are in stored logs. They must always decode to the same thing. */

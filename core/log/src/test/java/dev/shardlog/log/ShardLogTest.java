@@ -172,6 +172,15 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     }
 
     @Test
+    void aProbeFailsABackendThatReturnsOtherBytes() {
+        SegmentId spare = log.newSegmentId();
+        CompletableFuture<Duration> probe = Probe.run(node, this, spare, Duration.ofSeconds(1));
+        segments.get(spare).blocks.set(0, Block.of(spare, 0, 1, new byte[64]));
+        segments.get(spare).confirm();
+        assertThatThrownBy(() -> world.await(probe)).hasMessageContaining("other bytes");
+    }
+
+    @Test
     void aShardWhoseOnlyCheckpointWasCleanedUpGoesOnOnceItsKeysHaveExpired() {
         ProducerId producer = ProducerId.issue(node);
         append(producer);

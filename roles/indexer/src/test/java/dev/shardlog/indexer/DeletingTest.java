@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.Command;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -11,8 +12,11 @@ import dev.shardlog.query.DocumentClient;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
+import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -69,6 +73,19 @@ class DeletingTest {
         assertThat(rig.state.values("retired/")).isEmpty();
         assertThat(rig.document("shop", "id-3").version()).isOne();
         assertThat(rig.document("shop", "id-15")).isNull();
+    }
+
+    @Test
+    void aMappingThatAWrongClockRetiredIsKeptForAKeysLifetimeAndNoLonger() {
+        fill("shop", 30, "{\"v\":1}");
+        rig.refresh("shop");
+        delete("shop");
+        String retired = rig.state.values("retired/").keySet().iterator().next();
+        rig.commit(new Command.Put(Map.of(), Map.of(retired, Wire.encode(Long.MAX_VALUE / 2)), List.of()));
+        rig.world.runFor(Limits.KEY_LIFETIME.minusSeconds(30));
+        assertThat(rig.state.values("retired/")).containsOnlyKeys(retired);
+        rig.world.runFor(Duration.ofSeconds(40));
+        assertThat(rig.state.values("retired/")).isEmpty();
     }
 
     @Test

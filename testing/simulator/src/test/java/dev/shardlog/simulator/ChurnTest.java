@@ -87,6 +87,29 @@ class ChurnTest {
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.GONE));
     }
 
+    /** A simulated shard remembers 4,096 keys, and a writer 6,000. */
+    @Test
+    void aWriterThatIsFullOfKeysRefusesOnlyNewOnes() {
+        Scene two = new Scene(1, new SimCluster.Shape(2, 3, 1, 1, 3, 2), BROKERS);
+        Scene.Call first = two.new Call(ProducerId.claiming(0), 1, 0);
+        Ack ack = first.await();
+        List<CompletableFuture<Ack>> sent = new ArrayList<>();
+        for (int key = 1; key < 6000; key++) {
+            sent.add(two.new Call(ProducerId.claiming(key), 1, key % 2).send());
+            if (sent.size() == 200 || key == 5999) {
+                sent.forEach(two.world::await);
+                sent.clear();
+            }
+        }
+        two.runMillis(100);
+        assertThatThrownBy(two.new Call(ProducerId.claiming(-1), 1, 0)::await)
+                .hasMessageContaining("limit of idempotency keys");
+        assertThat(first.await()).isEqualTo(ack);
+        two.call(0).await();
+        two.runMillis(311_000);
+        two.new Call(ProducerId.claiming(-1), 1, 0).await();
+    }
+
     @Test
     void aClientWhoseClockIsWrongDatesItsProducersByTheCluster() {
         SimNode node = scene.world.start("wrong");

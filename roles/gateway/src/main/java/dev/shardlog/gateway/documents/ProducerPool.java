@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,6 +20,8 @@ final class ProducerPool {
 
     /** Shards forget a producer that sends them nothing for a day. */
     private static final Duration RETIRE_AFTER = Duration.ofHours(12);
+
+    private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     record Turn(ProducerId producer, long sequence, long issuedNs) {}
 
@@ -39,9 +42,14 @@ final class ProducerPool {
         borrowed++;
         long nowMicros = clock.getAsLong();
         Turn last = idle.pollLast();
-        return last == null || loop.hasElapsed(last.issuedNs(), RETIRE_AFTER)
+        return last == null || loop.hasElapsed(last.issuedNs(), RETIRE_AFTER) || isMisdated(last, nowMicros)
                 ? new Turn(ProducerId.issue(loop, nowMicros), nowMicros, loop.nowNs())
                 : new Turn(last.producer(), Math.max(last.sequence() + 1, nowMicros), last.issuedNs());
+    }
+
+    /** It was last used by a clock that has since been set back, as is a node's own until it has read the others'. */
+    private static boolean isMisdated(Turn turn, long nowMicros) {
+        return turn.sequence() > nowMicros + SLACK_MICROS;
     }
 
     /** @param expired whether some shard had forgotten the producer, as it then has others of its age */

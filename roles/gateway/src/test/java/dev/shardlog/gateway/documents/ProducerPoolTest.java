@@ -21,4 +21,13 @@ class ProducerPoolTest {
         clock.set(8000);
         assertThat(pool.borrow().sequence()).isEqualTo(9001);
     }
+
+    @Test
+    void aProducerThatAWrongClockDatedIsNotLentAgain() {
+        AtomicLong clock = new AtomicLong(Long.MAX_VALUE / 4);
+        ProducerPool pool = new ProducerPool(new World(1).start("gateway"), clock::get);
+        pool.giveBack(pool.borrow(), false);
+        clock.set(1000);
+        assertThat(pool.borrow().producer().issuedMicros()).isEqualTo(1000);
+    }
 }
