@@ -31,12 +31,15 @@ import org.slf4j.LoggerFactory;
 final class BucketScan {
     private static final Logger LOG = LoggerFactory.getLogger(BucketScan.class);
 
+    /** The objects, by sequence, and the directories that a listing has shown. */
+    private record Listed(NavigableSet<Long> sequences, List<Keys.Directory> directories) {}
+
     private final Loop loop;
     private final Registry registry;
     private final BucketQueue store;
     private final Fences fences;
     private final ObjectIndex catalog;
-    private final Watermarks watermarks;
+    private final WatermarkRecord watermark;
     private final SharedChore refreshing;
     private final SharedChore searching;
     private final SharedChore rereading;
@@ -56,9 +59,9 @@ final class BucketScan {
         this.store = store;
         this.fences = fences;
         this.catalog = new ObjectIndex(incarnation);
-        this.watermarks = new Watermarks(loop, store, incarnation);
-        this.refreshing = new SharedChore(loop, this::list);
-        this.searching = new SharedChore(loop, this::scan);
+        this.watermark = new WatermarkRecord(registry, catalog);
+        this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
+        this.searching = new SharedChore(loop, () -> scan(watermark.get(), Done.now(), new HashMap<>()));
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
     }
 
@@ -79,45 +82,55 @@ final class BucketScan {
         return refreshing.run();
     }
 
-    /** Adds every readable object that was confirmed before this call, listed or not. */
+    /** Also asks for the objects that a listing leaves out, from the watermark on. */
     CompletableFuture<Done> search() {
         return searching.run();
     }
 
-    /** Objects may be deleted only below this sequence. */
-    long watermark() {
-        return watermarks.highestListed();
+    WatermarkRecord watermark() {
+        return watermark;
     }
 
+    /** It stays within reach of objects that are not listed yet, since readers have no other way to find those. */
     CompletableFuture<Done> raiseWatermark() {
+        Watermark old = watermark.get();
         long stored = catalog.highestSequence();
-        return scan().thenCompose(
-                        unlisted -> watermarks.raise(stored, unlisted.isEmpty() ? Long.MAX_VALUE : unlisted.first()));
+        return scan(old, Done.now(), new HashMap<>())
+                .thenCompose(unlisted -> watermark.get().sequence() != old.sequence()
+                        ? Done.now()
+                        : watermark.raiseTo(
+                                unlisted.isEmpty()
+                                        ? stored + 1
+                                        : Math.min(stored + 1, unlisted.first() + Watermark.STRAGGLERS)));
     }
 
-    /** Fences the incarnation and then finds its objects, once for all its segments. */
+    /** Fences the incarnation and finds its objects, once for all its segments. */
     CompletableFuture<Long> recoverTail(SegmentId segment) {
         if (recovery == null || recovery.isCompletedExceptionally()) {
-            recovery = fences.raise(catalog.incarnation())
-                    .thenCombine(watermarks.list(), (done, watermark) -> watermark)
-                    .thenCompose(watermark -> scanFrom(watermark, sinceFence));
+            recovery = recover(fences.raise(catalog.incarnation()));
         }
         return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
+                .thenCompose(
+                        done -> catalog.extents(segment).tail() < leastTail(segment) ? searching.run() : Done.now())
                 .thenApply(done -> provedTail(segment));
     }
 
     private long provedTail(SegmentId segment) {
-        Extents extents = catalog.extents(segment);
-        long tail = extents.tail();
+        long tail = catalog.extents(segment).tail();
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
             throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get());
         }
-        if (tail < extents.confirmed()) {
-            throw Failure.unknown("segment " + segment + " was confirmed up to " + extents.confirmed()
+        if (tail < leastTail(segment)) {
+            throw Failure.unknown("segment " + segment + " was stored up to " + leastTail(segment)
                     + ", but the object store lacks the object with offset " + tail);
         }
         return tail;
+    }
+
+    /** What later objects or the metadata say that a segment has reached. */
+    private long leastTail(SegmentId segment) {
+        return Math.max(catalog.extents(segment).confirmed(), watermark.get().tail(segment, catalog.spans(segment)));
     }
 
     /** Describes an unreadable object that may hold blocks beyond those found. */
@@ -130,16 +143,31 @@ final class BucketScan {
                         .map(Map.Entry::getValue);
     }
 
-    private CompletableFuture<NavigableSet<Long>> scan() {
-        return watermarks.list().thenCompose(watermark -> scanFrom(watermark, new HashMap<>()));
+    /** It starts again if its watermark was not the latest, since cleanup may have made gaps above that one. */
+    private CompletableFuture<Done> recover(CompletableFuture<Done> fenced) {
+        Watermark from = watermark.get();
+        return scan(from, fenced, sinceFence)
+                .thenCompose(unlisted -> registry.sync())
+                .thenCompose(done -> watermark.get().sequence() == from.sequence() ? Done.now() : recover(fenced));
     }
 
-    /** Gives the objects that only gets have found. It starts again if cleanup may have made new gaps meanwhile. */
-    private CompletableFuture<NavigableSet<Long>> scanFrom(long watermark, Map<Long, Boolean> answers) {
-        return list().thenCompose(listed -> GapSearch.run(watermark, listed, sequence -> exists(sequence, answers)))
-                .thenCompose(unlisted -> watermarks
-                        .list()
-                        .thenCompose(now -> now == watermark ? completedFuture(unlisted) : scanFrom(now, answers)));
+    /**
+     * Finds what was stored before {@code fenced} completes, and gives the objects that only gets have found. Objects
+     * never change, so it lists and loads them meanwhile. Only the answer that one is absent has to come later.
+     */
+    private CompletableFuture<NavigableSet<Long>> scan(
+            Watermark from, CompletableFuture<Done> fenced, Map<Long, Boolean> answers) {
+        return list().thenCompose(listed -> {
+            CompletableFuture<?> loaded = load(listed)
+                    .thenCompose(done -> fenced)
+                    // A store may list an object whose put is under way before a get finds it.
+                    .thenCompose(done -> loadTables(listed.sequences().tailSet(from.searchFrom()).stream()
+                            .filter(sequence -> !catalog.knows(sequence) && !unreadable.containsKey(sequence))
+                            .toList()));
+            return fenced.thenCompose(
+                            done -> GapSearch.run(from, listed.sequences(), sequence -> exists(sequence, answers)))
+                    .thenCombine(loaded, (unlisted, done) -> unlisted);
+        });
     }
 
     private CompletableFuture<Boolean> exists(long sequence, Map<Long, Boolean> answers) {
@@ -152,29 +180,36 @@ final class BucketScan {
                 });
     }
 
-    /** Loads what a listing shows, and gives its sequences. */
-    private CompletableFuture<NavigableSet<Long>> list() {
-        return store.listAll(Keys.log(catalog.incarnation()), "").thenCompose(items -> {
-            NavigableSet<Long> listed = new TreeSet<>();
-            List<Keys.Directory> directories = new ArrayList<>();
+    private CompletableFuture<Listed> list() {
+        return store.listAll(Keys.log(catalog.incarnation()), "").thenApply(items -> {
+            Listed listed = new Listed(new TreeSet<>(), new ArrayList<>());
             for (Bucket.Item item : items) {
-                Keys.parseDirectory(item.key()).ifPresent(directories::add);
-                Keys.parseSequence(item.key()).ifPresent(listed::add);
+                Keys.parseDirectory(item.key()).ifPresent(listed.directories()::add);
+                Keys.parseSequence(item.key()).ifPresent(listed.sequences()::add);
             }
-            NavigableSet<Long> unknown = new TreeSet<>(listed);
-            unknown.removeIf(catalog::knows);
-            return Futures.all(directories.stream()
-                            .filter(directory -> !catalog.knows(directory)
-                                    || !unknown.subSet(directory.first(), true, directory.last(), true)
-                                            .isEmpty())
-                            .map(directory -> loadDirectory(directory, unknown))
-                            .toList())
-                    .thenCompose(done -> loadTables(unknown))
-                    .thenApply(done -> {
-                        directories.forEach(catalog::add);
-                        return listed;
-                    });
+            return listed;
         });
+    }
+
+    /** The objects that are newer than every directory do not wait for the directories. */
+    private CompletableFuture<Done> load(Listed listed) {
+        long described = listed.directories().stream()
+                .mapToLong(Keys.Directory::last)
+                .max()
+                .orElse(-1);
+        NavigableSet<Long> unknown = new TreeSet<>(listed.sequences());
+        unknown.removeIf(catalog::knows);
+        return Futures.all(listed.directories().stream()
+                        .filter(directory -> !catalog.knows(directory)
+                                || !unknown.subSet(directory.first(), true, directory.last(), true)
+                                        .isEmpty())
+                        .map(directory -> loadDirectory(directory, unknown))
+                        .toList())
+                .thenCompose(done -> loadTables(unknown.headSet(described, true)))
+                .thenCombine(loadTables(unknown.tailSet(described, false)), (older, newer) -> {
+                    listed.directories().forEach(catalog::add);
+                    return Done.DONE;
+                });
     }
 
     /**

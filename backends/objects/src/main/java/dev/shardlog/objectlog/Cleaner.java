@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Cleaner {
     private static final Logger LOG = LoggerFactory.getLogger(Cleaner.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final Duration SPANS_PERIOD = Duration.ofSeconds(10);
     private static final int KEYS_PER_DELETE = 1000;
     private static final int SWEEPS_PER_PACK_SEARCH = 10;
 
@@ -38,11 +39,13 @@ final class Cleaner {
     private @Nullable List<Registry.Server> sweptFor;
     private long sweptAtNs;
     private int sweeps;
+    private long recordedAtNs;
 
     Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher) {
         this.context = context;
         this.loop = context.loop();
         this.surveys = surveys;
+        this.recordedAtNs = loop.nowNs();
         this.store = context.lane(4);
         this.packs = new PackSweeper(context);
         this.compactor = new Compactor(context, packs, fetcher);
@@ -51,6 +54,7 @@ final class Cleaner {
     void start() {
         repeat(this::deleteGarbage);
         repeat(this::sweepIfDue);
+        repeat(this::recordSpans);
         loop.schedule(PAUSE, this::compact);
         repeat(packs::round);
     }
@@ -70,7 +74,8 @@ final class Cleaner {
         for (BucketScan survey : surveys.all()) {
             survey.catalog().prune(context.registry(), loop.nowNs());
             deletes.add(deleteGarbage(survey)
-                    .thenCompose(done -> survey.catalog().hasGarbageFrom(survey.watermark())
+                    .thenCompose(done -> survey.catalog()
+                                    .hasGarbageFrom(survey.watermark().get().sequence())
                             ? survey.raiseWatermark().thenCompose(raised -> deleteGarbage(survey))
                             : Done.now()));
         }
@@ -78,13 +83,30 @@ final class Cleaner {
     }
 
     private CompletableFuture<Done> deleteGarbage(BucketScan survey) {
-        List<String> keys = survey.catalog().garbage(survey.watermark(), KEYS_PER_DELETE);
+        List<String> keys = survey.catalog().garbage(survey.watermark().get().sequence(), KEYS_PER_DELETE);
         return keys.isEmpty()
                 ? Done.now()
                 : store.delete(keys).thenCompose(done -> {
                     survey.catalog().deleted(keys);
                     return deleteGarbage(survey);
                 });
+    }
+
+    /**
+     * Tells the metadata how far this service's segments have got, so that no sealer takes an old copy of the bucket for
+     * the whole. The metadata keeps a watermark for good, so spans are also taken out once they are of no use.
+     */
+    private CompletableFuture<?> recordSpans() {
+        if (!loop.hasElapsed(recordedAtNs, SPANS_PERIOD)) {
+            return Done.now();
+        }
+        recordedAtNs = loop.nowNs();
+        return Futures.all(surveys.all().stream()
+                .filter(survey ->
+                        survey.catalog().incarnation() == context.presence().incarnation()
+                                || survey.watermark().hasOnlySpentSpans())
+                .map(survey -> survey.watermark().updateSpans())
+                .toList());
     }
 
     /** Goes on without a pause for as long as there is a backlog. */

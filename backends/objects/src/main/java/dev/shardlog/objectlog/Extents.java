@@ -29,6 +29,9 @@ final class Extents {
     private final List<Extent> sorted = new ArrayList<>();
     private long confirmed;
 
+    /** Where the last search for the tail ended, so that the next need not pass every run. */
+    private long knownTail;
+
     /** Files each run of an object under its segment. */
     static void file(Table table, StoredObject object, Map<SegmentId, Extents> bySegment) {
         int at = table.bytes();
@@ -52,13 +55,20 @@ final class Extents {
 
     /** The end of the prefix that has no gap. */
     long tail() {
-        long tail = 0;
-        for (Extent extent : sorted) {
-            if (extent.offset() == tail) {
-                tail = extent.next();
+        for (Extent extent : startingFrom(knownTail)) {
+            if (extent.offset() == knownTail) {
+                knownTail = extent.next();
             }
         }
-        return tail;
+        return knownTail;
+    }
+
+    List<Extent> beyondTail() {
+        return List.copyOf(startingFrom(tail()));
+    }
+
+    private List<Extent> startingFrom(long offset) {
+        return sorted.subList(countUpTo(offset - 1), sorted.size());
     }
 
     /** No object up to this sequence holds a block beyond the {@link #tail}, read or not; -1 if nothing shows that. */
@@ -107,6 +117,7 @@ final class Extents {
     }
 
     void removeIf(Predicate<Extent> unwanted, Consumer<Extent> removed) {
+        knownTail = 0;
         sorted.removeIf(extent -> {
             boolean goes = unwanted.test(extent);
             if (goes) {

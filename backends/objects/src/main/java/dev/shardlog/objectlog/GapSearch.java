@@ -1,7 +1,6 @@
 package dev.shardlog.objectlog;
 
-import static dev.shardlog.objectlog.Watermarks.STRAGGLERS;
-import static dev.shardlog.objectlog.Watermarks.STRIDE;
+import static dev.shardlog.objectlog.Watermark.STRIDE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.runtime.Futures;
@@ -13,7 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
-/** Finds the objects that a listing left out, by asking for each sequence where {@link Watermarks} allows one. */
+/** Finds the objects that a listing left out, by asking for each sequence where {@link Watermark} allows one. */
 final class GapSearch {
     private final NavigableSet<Long> listed;
     private final LongFunction<CompletableFuture<Boolean>> exists;
@@ -25,12 +24,12 @@ final class GapSearch {
         this.exists = exists;
     }
 
-    /** Gives the sequences that exist and are not listed. The watermark must have been listed before they were. */
+    /** Gives the sequences that exist and are not listed. */
     static CompletableFuture<NavigableSet<Long>> run(
-            long watermark, NavigableSet<Long> listed, LongFunction<CompletableFuture<Boolean>> exists) {
+            Watermark watermark, NavigableSet<Long> listed, LongFunction<CompletableFuture<Boolean>> exists) {
         GapSearch search = new GapSearch(listed, exists);
-        List<Long> first = search.unasked(Math.max(0, watermark - STRAGGLERS), watermark + STRIDE - 1);
-        first.addAll(search.unaskedAfter(listed.tailSet(watermark, true)));
+        List<Long> first = search.unasked(watermark.searchFrom(), watermark.sequence() + STRIDE - 1);
+        first.addAll(search.unaskedAfter(listed.tailSet(watermark.sequence(), true)));
         return search.ask(first);
     }
 

@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
  * log/shared/INCARNATION/o-SEQUENCE     a shared object
  * log/shared/INCARNATION/d-FIRST-LAST   a directory: the tables of shared objects in that range of sequences
  * log/packs/SHARD/STOP-START-NONCE      a pack; STOP and START are each EPOCH-NUMBER-OFFSET
- * watermarks/INCARNATION/SEQUENCE       cleanup deletes shared objects only below it; the last is never deleted
  * fences/INCARNATION                    never deleted
  * probe                                 put by a stalled service, to learn that the store is back
  * </pre>
@@ -24,13 +23,11 @@ final class Keys {
     static final String PACKS = "log/packs/";
     static final String PROBE = "probe";
 
-    private static final String WATERMARKS = "watermarks/";
     private static final HexFormat HEX = HexFormat.of();
     private static final String INT = "([0-7][0-9a-f]{7})";
     private static final String LONG = "([0-9a-f]{16})";
     private static final Pattern SHARED = Pattern.compile(LOG + LONG + "/o-" + LONG);
     private static final Pattern DIRECTORY = Pattern.compile(LOG + LONG + "/d-" + LONG + "-" + LONG);
-    private static final Pattern WATERMARK = Pattern.compile(WATERMARKS + LONG + "/" + LONG);
     private static final Pattern ANY_LOG = Pattern.compile(LOG + LONG + "/.*");
     private static final Pattern PACK =
             Pattern.compile(PACKS + INT + "/" + String.join("-", INT, INT, LONG, INT, INT, LONG, LONG));
@@ -52,14 +49,6 @@ final class Keys {
 
     static String fence(long incarnation) {
         return "fences/" + HEX.toHexDigits(incarnation);
-    }
-
-    static String watermarks(long incarnation) {
-        return WATERMARKS + HEX.toHexDigits(incarnation) + "/";
-    }
-
-    static String watermark(long incarnation, long sequence) {
-        return watermarks(incarnation) + HEX.toHexDigits(sequence);
     }
 
     static String log(long incarnation) {
@@ -103,14 +92,7 @@ final class Keys {
     }
 
     static OptionalLong parseSequence(String key) {
-        return secondNumber(SHARED.matcher(key));
-    }
-
-    static OptionalLong parseWatermark(String key) {
-        return secondNumber(WATERMARK.matcher(key));
-    }
-
-    private static OptionalLong secondNumber(Matcher match) {
+        Matcher match = SHARED.matcher(key);
         return match.matches() ? OptionalLong.of(number(match, 2)) : OptionalLong.empty();
     }
 

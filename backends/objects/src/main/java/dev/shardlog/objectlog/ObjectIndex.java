@@ -80,6 +80,19 @@ final class ObjectIndex {
         return extents == null ? new Extents() : extents;
     }
 
+    /** The segments that have runs here. */
+    Set<SegmentId> segments() {
+        return Collections.unmodifiableSet(segments.keySet());
+    }
+
+    Stream<Watermark.Span> spans(SegmentId segment) {
+        Extents extents = extents(segment);
+        return Stream.concat(
+                        Stream.of(new Watermark.Span(segment, 0, extents.tail())),
+                        extents.beyondTail().stream().map(run -> new Watermark.Span(segment, run.offset(), run.next())))
+                .filter(span -> span.next() > 0);
+    }
+
     /** The ended segments that still have runs here, and since when. All those runs start below the end. */
     NavigableMap<SegmentId, Long> endedAtNs() {
         return Collections.unmodifiableNavigableMap(endedAtNs);

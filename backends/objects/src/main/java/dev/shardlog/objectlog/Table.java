@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 record Table(long sequence, List<Run> runs) {
     private static final int MAGIC = 0x534c4f42; // "SLOB"
     private static final int VERSION = 2;
+    private static final int COUNT_AT = 8;
     private static final int RUNS_AT = 20;
     private static final int FIRST_SEND = 1 << 31;
     private static final int FIXED_BYTES = 24;
@@ -91,7 +92,7 @@ record Table(long sequence, List<Run> runs) {
                 || Bytes.getInt(array, at + checked) != Bytes.crc32c(array, at, checked)) {
             throw Failure.unknown("an object's table fails its checksum");
         }
-        ByteBuffer in = ByteBuffer.wrap(array).position(at + 8);
+        ByteBuffer in = ByteBuffer.wrap(array).position(at + COUNT_AT);
         int count = in.getInt();
         long sequence = in.getLong();
         List<Run> runs = uncheckedRuns(array, at, count);
@@ -122,6 +123,15 @@ record Table(long sequence, List<Run> runs) {
             runs.add(new Run(segment, offset, next, confirmed, bytes & ~FIRST_SEND, (bytes & FIRST_SEND) != 0));
         }
         return runs;
+    }
+
+    /** Whether a damaged table claims at least so many runs, or would be sound if it claimed that many. */
+    static boolean mayHaveRuns(byte[] object, int count) {
+        byte[] table = Arrays.copyOf(object, bytesFor(count));
+        Bytes.putInt(table, COUNT_AT, count);
+        int checked = table.length - Integer.BYTES;
+        return Integer.compareUnsigned(count, Bytes.getInt(object, COUNT_AT)) <= 0
+                || Bytes.getInt(table, checked) == Bytes.crc32c(table, 0, checked);
     }
 
     static byte[] joinDirectory(List<Table> tables) {
@@ -168,7 +178,7 @@ record Table(long sequence, List<Run> runs) {
             throw Failure.unknown("an object does not start with a table");
         }
         int version = Bytes.getInt(array, at + 4);
-        int count = Bytes.getInt(array, at + 8);
+        int count = Bytes.getInt(array, at + COUNT_AT);
         if (version < 1 || version > VERSION || count < 0 || count > MAX_RUNS) {
             throw Failure.unknown("an object's table is damaged, or of the unknown version " + version);
         }

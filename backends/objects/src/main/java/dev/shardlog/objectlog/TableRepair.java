@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds a damaged table from the blocks behind it, each of which names its own place and has its own checksum.
  *
  * <p>The damaged entries only say where runs end. Each must agree with its blocks in all but one respect, and the runs
- * must fill the object exactly, so a repaired table never leaves a block out.
+ * must fill the object exactly, so a repaired table never leaves a block out. The first block is never taken from
+ * beyond where the table says that it ends, since a record could pose as one there.
  */
 final class TableRepair {
     /** An entry says in two ways where its run ends, and the damage may have hit either. */
@@ -34,6 +35,9 @@ final class TableRepair {
         }
         for (int count = 1; Table.bytesFor(count) < object.length; count++) {
             if (Block.parse(object, Table.bytesFor(count), object.length) != null) {
+                if (!Table.mayHaveRuns(object, count)) {
+                    break;
+                }
                 int runs = count;
                 return withRuns(runs, sequence, object, Ending.BY_BYTES)
                         .or(() -> withRuns(runs, sequence, object, Ending.BY_OFFSET));

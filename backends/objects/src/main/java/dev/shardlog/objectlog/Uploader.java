@@ -138,7 +138,7 @@ final class Uploader {
 
     /** A search for unlisted objects would not find one beyond this sequence. */
     private long lastInReach() {
-        return highestStored + Watermarks.STRIDE;
+        return highestStored + Watermark.STRIDE;
     }
 
     /** The last sequence in reach goes to an empty object, since that can be put again and again until it is stored. */
@@ -248,7 +248,7 @@ final class Uploader {
                     storeAnswered();
                     fetcher.remember(stored(table), object);
                     directories.add(table);
-                    if (nextSequence - table.sequence() > Watermarks.STRAGGLERS) {
+                    if (nextSequence - table.sequence() > Watermark.STRAGGLERS) {
                         throw Failure.retryable("an upload took so long that a scan may not look for it");
                     }
                     return fences.check(catalog.incarnation());

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,18 @@ class CheckedBucketTest {
 
         right.objects().put(label, new byte[0]);
         assertThat(problemsAfter(3, "one")).isEmpty();
+        world.await(bucket.put("a", new byte[1]));
+    }
+
+    @Test
+    void aBucketThatWasRefusedOnceIsLookedAtAgainSoon() {
+        Bucket bucket = start("one", right);
+        assertThat(problemsAfter(1, "one")).isEmpty();
+        Map.Entry<String, byte[]> label = right.objects().pollFirstEntry();
+        assertRefused(bucket.list("log/", ""));
+        right.objects().put(label.getKey(), label.getValue());
+
+        assertThat(problemsAfter(2, "one")).isEmpty();
         world.await(bucket.put("a", new byte[1]));
     }
 

@@ -173,7 +173,7 @@ class CostTest {
         assertThat(scene.requestsFor(
                         Verb.GET,
                         () -> assertThat(scene.sealAndFindTail(appender)).isEqualTo(520)))
-                .isEqualTo(4 + 8 + Watermarks.STRIDE);
+                .isEqualTo(4 + 8 + Watermark.STRIDE);
     }
 
     @Test

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +71,38 @@ class DamageTest {
                 assertThat(TableRepair.of(table.sequence(), damaged)).isEmpty();
             }
         }
+    }
+
+    /** A user's record can hold any bytes, and so what looks like a sound block. */
+    @Test
+    void aRepairTakesNoRecordForABlock() {
+        SegmentId zeros = new SegmentId(0, 0, 0);
+        byte[] posing = Block.join(List.of(Block.of(zeros, 0, 1, new byte[7])));
+        Bytes.putInt(posing, Block.HEADER_BYTES - Integer.BYTES, 0); // Its span, to agree with an entry of zeros.
+        Bytes.stamp(posing);
+        ByteBuffer object = ByteBuffer.allocate(Table.bytesFor(2) + 2 * posing.length);
+        object.position(Table.bytesFor(2)).put(posing).put(posing);
+
+        assertThat(TableRepair.of(0, object.array())).isEmpty();
+    }
+
+    @Test
+    void aDamagedSizeDoesNotLetARecordPoseAsABlock() {
+        SimBucket.Rule lost =
+                bucket.holdReplies(call -> Scene.isUpload(call) && call.key().endsWith("0000"));
+        int posingBytes = 256; // One bit of the size.
+        ByteBuffer record = ByteBuffer.allocate(100 + posingBytes).position(100);
+        Block.of(appender.segment(), 0, 1, new byte[posingBytes - Block.HEADER_BYTES])
+                .copyTo(record);
+        appender.append(1, record.array());
+        scene.until("confirmation", appender::allDurable);
+        scene.pass(100);
+        lost.lift();
+        scene.services.restart("log-0");
+        assertThat(scene.shared()).hasSize(2);
+
+        bucket.damage(scene.shared().getFirst(), Table.bytesFor(1) + 6);
+        scene.assertHolds(appender, 1);
     }
 
     @Test
@@ -133,6 +169,25 @@ class DamageTest {
         assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).read(2, 3, 1000)))
                 .hasMessageContaining("lacks offset 2");
         assertThat(scene.sealAndFindTail(appender)).isEqualTo(3);
+    }
+
+    @Test
+    void anOldCopyOfTheBucketDoesNotShortenASegment() {
+        scene.write(2, appender);
+        Map<String, byte[]> old = Map.copyOf(bucket.objects());
+        scene.write(2, appender);
+        scene.pass(12_000);
+        scene.services.kill("log-0");
+        Map<String, byte[]> whole = Map.copyOf(bucket.objects());
+        bucket.objects().keySet().retainAll(old.keySet());
+        scene.services.restart("log-1");
+        scene.pass(100);
+
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("was stored up to 4");
+        scene.until("health shows it", () -> !problems().isEmpty());
+        bucket.objects().putAll(whole);
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(4);
     }
 
     @ParameterizedTest

@@ -132,7 +132,7 @@ class FormatTest {
                         SimBucket.Verb.GET,
                         () -> assertThat(scene.world.await(open.findTail())).isEqualTo(5)))
                 .as("one directory, one table, four deleted objects, and a stride past the last")
-                .isEqualTo(2 + 4 + Watermarks.STRIDE);
+                .isEqualTo(2 + 4 + Watermark.STRIDE);
         assertThat(scene.world.await(open.read(0, 5, 1000)))
                 .extracting(Block::offset)
                 .containsExactly(0L, 1L, 2L, 3L, 4L);

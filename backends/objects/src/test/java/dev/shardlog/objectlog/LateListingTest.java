@@ -2,18 +2,20 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Listings that are late, or have empty pages. Shards 0 and 2 are on {@code log-0}. */
 class LateListingTest {
     private static final Duration FOR_GOOD = Duration.ofDays(1);
-    private static final int MANY = 2 * (Watermarks.STRAGGLERS + Watermarks.STRIDE);
+    private static final int MANY = 2 * (Watermark.STRAGGLERS + Watermark.STRIDE);
 
     private final Scene scene = new Scene(2, Tunings.SMALL);
     private final TestAppender appender = scene.open(0);
@@ -61,7 +63,7 @@ class LateListingTest {
     }
 
     @Test
-    void cleanupWaitsForItsWatermarkToBeListed() {
+    void aTakeoverFindsObjectsBeyondDeletedOnesThatAreStillListed() {
         TestAppender earlier = scene.open(2);
         scene.write(MANY, earlier);
         lag(FOR_GOOD);
@@ -69,6 +71,36 @@ class LateListingTest {
         scene.pass(5000);
         scene.write(2, appender);
         assertRecovers(2);
+    }
+
+    @Test
+    void aSiteThatLagsHidesNoObjectBeyondAGapOfCleanup() {
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", scene::isClean);
+        scene.write(2, appender);
+        scene.bucket.setLaggingSite(1, FOR_GOOD);
+        assertRecovers(2);
+    }
+
+    @Test
+    void aSiteThatLagsShortensNoSegmentThatHasLongBeenIdle() {
+        scene.write(2, appender);
+        for (int number = 0; number < 2; number++) {
+            TestAppender neighbour = scene.open(new SegmentId(2, 1, number));
+            scene.write(MANY, neighbour);
+            scene.registry.trim(neighbour.segment());
+            scene.until("cleanup", () -> scene.shared().size() == 2);
+        }
+        scene.bucket.setLaggingSite(1, FOR_GOOD);
+        scene.services.kill("log-0");
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.pass(1000);
+        scene.bucket.setLaggingSite(0.5, FOR_GOOD);
+        assertThat(scene.millisFor(() -> assertThat(scene.world.await(tail)).isEqualTo(2)))
+                .isLessThan(1000);
+        scene.assertHolds(appender, 2);
     }
 
     @Test
@@ -87,7 +119,7 @@ class LateListingTest {
                 && call.key().contains("shared/")
                 && !call.key().equals(Keys.LOG));
         CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
-        scene.until("the scan has listed the watermarks", () -> slow.hits() > 0);
+        scene.until("the scan has begun", () -> slow.hits() > 0);
         scene.registry.trim(earlier.segment());
         scene.until("cleanup", () -> scene.shared().size() == 2);
         slow.lift();
@@ -95,11 +127,30 @@ class LateListingTest {
     }
 
     @Test
+    void anObjectThatIsConfirmedWhileTheFenceIsOnItsWayIsFound() {
+        scene.write(1, appender);
+        scene.world
+                .wires()
+                .drop(message ->
+                        !message.from().equals("writer") && message.to().equals("log-0"));
+        // The uploader then asks the bucket, where the fence is slow to arrive.
+        scene.registry.cutOff("log-0");
+        SimBucket.Rule slow =
+                scene.bucket.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("fences/"));
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.until("the fence is on its way", () -> slow.hits() > 0);
+        scene.pass(100);
+        scene.write(2, appender);
+        slow.lift();
+        assertThat(scene.world.await(tail)).isEqualTo(3);
+    }
+
+    @Test
     void failedUploadsLeaveNoGapThatHidesLaterOnes() {
         lag(FOR_GOOD);
         SimBucket.Rule outage = scene.bucket.refuse(Scene::isUpload);
         appender.appendBlocks(1);
-        scene.until("many uploads fail", () -> outage.hits() > 4 * Watermarks.STRIDE);
+        scene.until("many uploads fail", () -> outage.hits() > 4 * Watermark.STRIDE);
         outage.lift();
         scene.until("confirmation", appender::allDurable);
         assertRecovers(1);
@@ -113,7 +164,7 @@ class LateListingTest {
         scene.pass(15);
         slow.stopMatching();
         TestAppender neighbour = scene.open(2);
-        while (scene.shared().size() < Watermarks.STRAGGLERS + 2) {
+        while (scene.shared().size() < Watermark.STRAGGLERS + 2) {
             neighbour.appendBlocks(1);
             scene.pass(5);
         }
@@ -166,15 +217,21 @@ class LateListingTest {
     }
 
     @Test
-    void oneWatermarkIsLeftForEachIncarnation() {
+    void theWatermarkKeepsNothingOfSegmentsThatHaveEnded() {
+        scene.write(1, appender);
         for (int number = 0; number < 3; number++) {
             TestAppender next = scene.open(new SegmentId(2, 1, number));
             scene.write(2, next);
             scene.registry.trim(next.segment());
-            scene.until("cleanup", scene::isClean);
+            scene.until("cleanup", () -> scene.shared().size() == 1);
         }
-        scene.pass(100);
+        Registry view = scene.registry.view(scene.otherNode);
         long incarnation = scene.holder(appender).incarnation();
-        assertThat(scene.bucket.keys("watermarks/")).containsExactly(Keys.watermark(incarnation, 6));
+        assertThat(Watermark.decode(view.note(incarnation)))
+                .isEqualTo(new Watermark(7, List.of(new Watermark.Span(appender.segment(), 0, 1))));
+        scene.services.kill("log-0");
+        scene.end(appender);
+        scene.pass(15_000);
+        assertThat(Watermark.decode(view.note(incarnation))).isEqualTo(new Watermark(7, List.of()));
     }
 }

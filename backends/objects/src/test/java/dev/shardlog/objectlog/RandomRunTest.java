@@ -98,6 +98,7 @@ class RandomRunTest {
             List.copyOf(open.keySet()).forEach(this::takeOver);
             scene.until("takeovers finish", takingOver::isEmpty);
             scene.bucket.setListingLag(Duration.ZERO, Duration.ZERO);
+            scene.bucket.setLaggingSite(0, Duration.ZERO);
             check();
             return scene.world.trace();
         }
@@ -105,6 +106,7 @@ class RandomRunTest {
         private void lagListings() {
             Duration most = Duration.ofSeconds(random.nextBoolean() ? 0 : random.nextInt(20));
             scene.bucket.setListingLag(random.nextBoolean() ? most : Duration.ZERO, most);
+            scene.bucket.setLaggingSite(random.nextInt(3) * 0.25, most);
         }
 
         private void check() {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each call is one attempt. After a transient {@link Failure}, a put or a delete may have happened, or may still
  * happen much later. A key is only ever put with one content. A get sees every put and delete that completed before it
- * began. <b>A listing may be late:</b> it shows each put and delete after any time and in any order, but a key that has
- * been listed stays listed until it is deleted. A listing of several pages is no snapshot.
+ * began. <b>A listing may be late:</b> it shows each put and delete after any time and in any order, and may lack a key
+ * that an earlier one showed. A listing of several pages is no snapshot.
  */
 public interface Bucket {
     /** A stored object. */

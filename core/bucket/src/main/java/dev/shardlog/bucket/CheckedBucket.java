@@ -59,6 +59,9 @@ public final class CheckedBucket implements Bucket {
     /** The look for the label that is under way or was the last. Calls that come before the proof wait for it. */
     private CompletableFuture<String> look;
 
+    /** Null while a round is under way. */
+    private Loop.@Nullable Timer nextRound;
+
     private long triedAtNs;
     private long failingSinceNs;
     private long listedAtNs;
@@ -147,6 +150,11 @@ public final class CheckedBucket implements Bucket {
             if (error == null) {
                 standing = Standing.PROVED;
             } else if (!Failure.of(error).isTransient()) {
+                if (standing == Standing.PROVED && nextRound != null) {
+                    // One stray refusal must not close the bucket for a whole period.
+                    nextRound.cancel();
+                    scheduleRound(UNPROVED_PERIOD);
+                }
                 standing = Standing.REFUSED;
                 setFault(Failure.of(error).getMessage());
             }
@@ -158,8 +166,9 @@ public final class CheckedBucket implements Bucket {
                 look.thenCompose(this::tryIfDue),
                 done -> {
                     failing = false;
-                    setFault("");
-                    scheduleRound(LABEL_PERIOD);
+                    // A listing may have missed the label during the trial.
+                    setFault(isRefused() ? fault : "");
+                    scheduleRound(isRefused() ? UNPROVED_PERIOD : LABEL_PERIOD);
                 },
                 failure -> {
                     failingSinceNs = failing ? failingSinceNs : loop.nowNs();
@@ -172,7 +181,8 @@ public final class CheckedBucket implements Bucket {
     }
 
     private void scheduleRound(Duration pause) {
-        loop.schedule(pause, () -> {
+        nextRound = loop.schedule(pause, () -> {
+            nextRound = null;
             look = verifyLabel();
             finishRound();
         });

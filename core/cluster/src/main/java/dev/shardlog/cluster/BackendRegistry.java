@@ -8,7 +8,10 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -150,5 +153,28 @@ public final class BackendRegistry implements Registry {
     @Override
     public CompletableFuture<Boolean> isFenced(long incarnation) {
         return metadata.sync().thenApply(state -> state.fences().contains(incarnation));
+    }
+
+    @Override
+    public byte[] note(long incarnation) {
+        Stored stored = metadata.state().values().get(noteKey(incarnation));
+        return stored == null ? new byte[0] : stored.bytes();
+    }
+
+    @Override
+    public CompletableFuture<Done> replaceNote(long incarnation, byte[] from, byte[] to) {
+        return Arrays.equals(note(incarnation), from)
+                ? metadata.commit(Command.Put.replacing(metadata.state(), noteKey(incarnation), to))
+                        .thenApply(state -> Done.DONE)
+                : CompletableFuture.failedFuture(Failure.conflict("'" + noteKey(incarnation) + "' has changed"));
+    }
+
+    @Override
+    public CompletableFuture<Done> sync() {
+        return metadata.sync().thenApply(state -> Done.DONE);
+    }
+
+    private static String noteKey(long incarnation) {
+        return "incarnations/" + HexFormat.of().toHexDigits(incarnation);
     }
 }

@@ -80,4 +80,13 @@ public interface Registry {
 
     /** Sees every fence stored before this call began, or fails transiently. Calls are batched. */
     CompletableFuture<Boolean> isFenced(long incarnation);
+
+    /** What the backend has recorded about a run of a server, in a format of its own; no bytes if nothing. */
+    byte[] note(long incarnation);
+
+    /** Records another note, which this view then shows. It fails if the note is no longer {@code from}. */
+    CompletableFuture<Done> replaceNote(long incarnation, byte[] from, byte[] to);
+
+    /** Completes once the answers here show all that was recorded before this call began, or fails transiently. */
+    CompletableFuture<Done> sync();
 }

@@ -15,6 +15,8 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,8 @@ import java.util.function.Supplier;
  * which lags by a few milliseconds, or for as long as the node is {@link #cutOff}.
  */
 public final class FakeRegistry {
-    private record Snapshot(long version, List<Server> servers, NavigableMap<SegmentId, Linked> segments) {}
+    private record Snapshot(
+            long version, List<Server> servers, NavigableMap<SegmentId, Linked> segments, Map<Long, byte[]> notes) {}
 
     private static final Placement NOWHERE = new Placement(List.of());
 
@@ -38,9 +41,10 @@ public final class FakeRegistry {
     private final NavigableMap<SegmentId, Linked> segments = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Set<Long> fences = new HashSet<>();
+    private final Map<Long, byte[]> notes = new HashMap<>();
     private final Set<String> cutOff = new HashSet<>();
     private final List<View> views = new ArrayList<>();
-    private Snapshot latest = new Snapshot(0, List.of(), new TreeMap<>());
+    private Snapshot latest = new Snapshot(0, List.of(), new TreeMap<>(), Map.of());
 
     public FakeRegistry(World world) {
         this.world = world;
@@ -145,7 +149,8 @@ public final class FakeRegistry {
         Snapshot snapshot = new Snapshot(
                 latest.version() + 1,
                 listed.equals(latest.servers()) ? latest.servers() : listed,
-                new TreeMap<>(segments));
+                new TreeMap<>(segments),
+                Map.copyOf(notes));
         latest = snapshot;
         views.removeIf(view -> !view.node.alive());
         views.forEach(view -> view.node.schedule(drawDelay(), () -> view.advanceTo(snapshot)));
@@ -243,6 +248,34 @@ public final class FakeRegistry {
         @Override
         public CompletableFuture<Boolean> isFenced(long incarnation) {
             return call(() -> fences.contains(incarnation));
+        }
+
+        @Override
+        public byte[] note(long incarnation) {
+            return seen.notes().getOrDefault(incarnation, new byte[0]);
+        }
+
+        @Override
+        public CompletableFuture<Done> replaceNote(long incarnation, byte[] from, byte[] to) {
+            return call(() -> {
+                        boolean unchanged = Arrays.equals(notes.getOrDefault(incarnation, new byte[0]), from);
+                        if (unchanged) {
+                            notes.put(incarnation, to);
+                            publish();
+                        }
+                        return unchanged;
+                    })
+                    .thenApply(replaced -> {
+                        if (!replaced) {
+                            throw Failure.conflict("the note has changed");
+                        }
+                        return Done.DONE;
+                    });
+        }
+
+        @Override
+        public CompletableFuture<Done> sync() {
+            return call(() -> Done.DONE);
         }
 
         /** Takes effect at one moment between the call and its answer. */

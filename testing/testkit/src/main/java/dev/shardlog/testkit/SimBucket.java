@@ -95,6 +95,10 @@ public final class SimBucket {
 
     private final NavigableMap<String, Long> listedUntilNs = new TreeMap<>();
 
+    private final Map<String, Long> storedAtNs = new HashMap<>();
+    private double laggingSite;
+    private Duration siteLag = Duration.ZERO;
+
     public SimBucket(World world) {
         this.world = world;
     }
@@ -136,6 +140,12 @@ public final class SimBucket {
     public void setListingLag(Duration least, Duration most) {
         leastListingLag = least;
         mostListingLag = most;
+    }
+
+    /** Sets the chance that a page comes from a site that lacks the newest keys, although others have listed them. */
+    public void setLaggingSite(double chance, Duration lag) {
+        laggingSite = chance;
+        siteLag = lag;
     }
 
     /** Flips one bit of an object. A copy takes its place, since its uploader may still hold the array. */
@@ -211,16 +221,18 @@ public final class SimBucket {
             listedUntilNs.put(key, drawListingTimeNs());
         }
         listedFromNs.remove(key);
+        storedAtNs.remove(key);
     }
 
     /** The first keys that a listing shows now. */
     private List<String> listed(String prefix, String after, int limit) {
         listedUntilNs.values().removeIf(untilNs -> untilNs <= world.nowNs());
+        long knownUpToNs = happens(laggingSite) ? world.nowNs() - siteLag.toNanos() : Long.MAX_VALUE;
         boolean fromStart = after.compareTo(prefix) < 0;
         return Stream.of(objects.navigableKeySet(), listedUntilNs.navigableKeySet())
                 .flatMap(keys -> keys.tailSet(fromStart ? prefix : after, fromStart).stream()
                         .takeWhile(key -> key.startsWith(prefix))
-                        .filter(this::isListed)
+                        .filter(key -> isListed(key) && storedAtNs.getOrDefault(key, Long.MIN_VALUE) <= knownUpToNs)
                         .limit(limit))
                 .sorted()
                 .limit(limit)
@@ -256,6 +268,7 @@ public final class SimBucket {
             putBytes += contents.length;
             return send(Verb.PUT, key, speed.put(), contents.length, () -> {
                 byte[] earlier = objects.put(root + key, contents);
+                storedAtNs.putIfAbsent(root + key, world.nowNs());
                 if (earlier == null && listedUntilNs.remove(root + key) == null && mostListingLag.isPositive()) {
                     listedFromNs.put(root + key, drawListingTimeNs());
                 }

@@ -33,6 +33,10 @@ public final class TestAppender implements Loglet.Listener {
     public void append(int span, int payloadBytes) {
         byte[] payload = new byte[payloadBytes];
         new SplittableRandom(31L * segment.hashCode() + next()).nextBytes(payload);
+        append(span, payload);
+    }
+
+    public void append(int span, byte[] payload) {
         Block block = Block.of(segment, next(), span, payload);
         sent.add(block);
         boolean before = mustBeSilent;

@@ -1,0 +1,102 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where a search for one incarnation's unlisted objects starts. The metadata holds it, since a listing may show an old
+ * one. Three rules let a sealer find every tail, whatever listings leave out:
+ *
+ * <ol>
+ *   <li>An upload starts only within {@link #STRIDE} of an object that is stored, so no gap is wider than that, unless
+ *       cleanup made it.
+ *   <li>Cleanup deletes objects only below the watermark, so its gaps all lie there.
+ *   <li>The watermark says what open segments have in objects that lie more than {@link #STRAGGLERS} below it. That can
+ *       be known, since an upload that so many others have overtaken confirms nothing.
+ * </ol>
+ *
+ * <pre>
+ * 0         1          9
+ * | version | sequence | spans |
+ *
+ * 0       4       8        12       20     28
+ * | shard | epoch | number | offset | next |
+ * </pre>
+ *
+ * @param spans about one for each open segment. A sealer that finds less waits
+ */
+record Watermark(long sequence, List<Span> spans) {
+    static final int STRIDE = 32;
+    static final int STRAGGLERS = 128;
+
+    private static final byte VERSION = 1;
+    private static final int FIXED_BYTES = 9;
+    private static final int SPAN_BYTES = 28;
+
+    /** Blocks that are known to have been stored, from {@code offset} up to {@code next}. */
+    record Span(SegmentId segment, long offset, long next) {}
+
+    /** The same blocks in the fewest spans, in order. */
+    static List<Span> merge(Stream<Span> spans) {
+        List<Span> merged = new ArrayList<>();
+        for (Span span : spans.sorted(Comparator.comparing(Span::segment).thenComparingLong(Span::offset))
+                .toList()) {
+            Span last = merged.isEmpty() ? null : merged.getLast();
+            if (last != null && last.segment().equals(span.segment()) && span.offset() <= last.next()) {
+                merged.set(
+                        merged.size() - 1, new Span(last.segment(), last.offset(), Math.max(last.next(), span.next())));
+            } else {
+                merged.add(span);
+            }
+        }
+        return merged;
+    }
+
+    /** A search asks for no object below this sequence. */
+    long searchFrom() {
+        return Math.max(0, sequence - STRAGGLERS);
+    }
+
+    /** The end of the prefix that has no gap, in the spans of a segment that are here or have been found. */
+    long tail(SegmentId segment, Stream<Span> found) {
+        List<Span> all =
+                merge(Stream.concat(spans.stream().filter(span -> span.segment().equals(segment)), found));
+        return all.isEmpty() || all.getFirst().offset() > 0 ? 0 : all.getFirst().next();
+    }
+
+    byte[] encode() {
+        ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + SPAN_BYTES * spans.size());
+        out.put(VERSION).putLong(sequence);
+        for (Span span : spans) {
+            SegmentId id = span.segment();
+            out.putInt(id.shard())
+                    .putInt(id.epoch())
+                    .putInt(id.number())
+                    .putLong(span.offset())
+                    .putLong(span.next());
+        }
+        return out.array();
+    }
+
+    /** No bytes stand for the watermark that an incarnation starts with. */
+    static Watermark decode(byte[] note) {
+        if (note.length == 0) {
+            return new Watermark(0, List.of());
+        }
+        ByteBuffer in = ByteBuffer.wrap(note);
+        if (in.get() != VERSION) {
+            throw Failure.unknown("a watermark is of the unknown version " + note[0]);
+        }
+        long sequence = in.getLong();
+        List<Span> spans = new ArrayList<>();
+        while (in.hasRemaining()) {
+            spans.add(new Span(new SegmentId(in.getInt(), in.getInt(), in.getInt()), in.getLong(), in.getLong()));
+        }
+        return new Watermark(sequence, spans);
+    }
+}

@@ -1,0 +1,58 @@
+package dev.shardlog.objectlog;
+
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.objectlog.Watermark.Span;
+import dev.shardlog.runtime.Done;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One incarnation's {@link Watermark} in the metadata. Any service may replace it, if it has seen the last. */
+final class WatermarkRecord {
+    private final Registry registry;
+    private final ObjectIndex catalog;
+    private byte[] note = new byte[0];
+    private Watermark decoded = Watermark.decode(note);
+
+    WatermarkRecord(Registry registry, ObjectIndex catalog) {
+        this.registry = registry;
+        this.catalog = catalog;
+    }
+
+    /** As this service last heard. */
+    Watermark get() {
+        byte[] now = registry.note(catalog.incarnation());
+        if (!Arrays.equals(now, note)) {
+            decoded = Watermark.decode(now);
+            note = now;
+        }
+        return decoded;
+    }
+
+    /** The catalog must have every confirmed object from where {@link #get} searches to where the new one will. */
+    CompletableFuture<Done> raiseTo(long sequence) {
+        Watermark old = get();
+        Stream<Span> spans = Stream.concat(
+                old.spans().stream(),
+                catalog.segments().stream().filter(this::isOpen).flatMap(catalog::spans));
+        Watermark next = new Watermark(
+                Math.max(old.sequence(), sequence), Watermark.merge(spans.filter(span -> isOpen(span.segment()))));
+        return next.equals(old) ? Done.now() : registry.replaceNote(catalog.incarnation(), note, next.encode());
+    }
+
+    /** Adds the catalog's spans, and drops those of segments that have ended. */
+    CompletableFuture<Done> updateSpans() {
+        return raiseTo(0);
+    }
+
+    /** Whether it has spans, and all their segments have ended. */
+    boolean hasOnlySpentSpans() {
+        return !get().spans().isEmpty() && get().spans().stream().noneMatch(span -> isOpen(span.segment()));
+    }
+
+    private boolean isOpen(SegmentId segment) {
+        return registry.fate(segment) instanceof Fate.Open;
+    }
+}
