@@ -34,6 +34,14 @@
     </dependency>
     <dependency>
       <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-indexer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
       <artifactId>shardlog-client</artifactId>
     </dependency>
     <dependency>

@@ -45,7 +45,8 @@ public final class ShardlogClient implements AutoCloseable {
         this.loop = new EventLoop("shardlog-client", this::stopped);
         Network network = new SocketNetwork(loop, credentials);
         this.router = new Router(loop, network, routes);
-        loop.execute(() -> RouteWatcher.start(loop, network, router));
+        loop.execute(() -> RouteWatcher.start(
+                loop, network, router, () -> http.routes().whenCompleteAsync((found, error) -> {}, loop)));
     }
 
     /** For plain {@code http} URLs, or for certificates that the JDK trusts. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.Rot;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.TestAppender;
@@ -44,7 +45,7 @@ class BrokerChaosTest {
     @MethodSource("seeds")
     void theSameHoldsWhileEveryDiskRotsAndBrokersLeave(long seed) {
         Run run = new Run(seed);
-        Rot rot = new Rot(run.scene, run.unreliable);
+        Rot rot = new Rot(new Fleet(run.scene), run.unreliable, run.random);
         run.everyTick = () -> {
             switch (run.random.nextInt(200)) {
                 case 0 -> run.dismissForAWhile();
@@ -54,6 +55,33 @@ class BrokerChaosTest {
         };
         assertThat(run.play()).isPositive();
         assertThat(rot.strikes()).isPositive();
+    }
+
+    private record Fleet(Scene scene) implements Rot.Fleet {
+        @Override
+        public List<String> names() {
+            return scene.brokers.names();
+        }
+
+        @Override
+        public SimDisk disk(String name) {
+            return scene.brokers.disk(name);
+        }
+
+        @Override
+        public boolean isDead(SegmentId segment) {
+            return scene.registry.placementOf(segment).holders().isEmpty();
+        }
+
+        @Override
+        public boolean keeps(String name, SegmentId segment) {
+            return scene.registry.placementOf(segment).names(name);
+        }
+
+        @Override
+        public void restart(String name) {
+            scene.brokers.restart(name, disk(name));
+        }
     }
 
     @Test

@@ -56,10 +56,14 @@ public final class Clients {
         return history;
     }
 
-    /** A router on a process of its own, which learns its routes from the writers. */
+    /** A router on a process of its own, which learns its routes from the writers, or else as from a load balancer. */
     public Router router(SimNode node) {
         Router router = new Router(node, node.network(), cluster.state().routes());
-        RouteWatcher.start(node, node.network(), router);
+        RouteWatcher.start(
+                node,
+                node.network(),
+                router,
+                () -> CompletableFuture.completedFuture(cluster.state().routes()));
         return router;
     }
 

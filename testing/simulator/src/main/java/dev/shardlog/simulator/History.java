@@ -10,6 +10,7 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.reader.Page;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What clients have sent and been told. Each new fact is checked against all earlier ones, and against the promises. */
 public final class History {
+    /** Of writes to other indexes, only the place in the log is checked here. */
+    static final String INDEX = "catalog";
+
     /**
      * A write, as its sender knew it.
      *
@@ -30,15 +34,13 @@ public final class History {
     private record Sent(int producer, int shard, long ackedBefore) {}
 
     private static final class Slot {
-        final int write;
-        final long timestamp;
+        final LogRecord record;
 
         @Nullable
         String label;
 
-        Slot(int write, long timestamp) {
-            this.write = write;
-            this.timestamp = timestamp;
+        Slot(LogRecord record) {
+            this.record = record;
         }
     }
 
@@ -58,9 +60,9 @@ public final class History {
 
     /** Makes a write that no other equals. Call it when the write is first sent. */
     public Write newWrite(int producer, String id, int padding) {
-        int shard = Write.shardOf("catalog", id, shards);
+        int shard = Write.shardOf(INDEX, id, shards);
         sent.add(new Sent(producer, shard, ackedUntil[shard] - 1));
-        return Write.upsert("catalog", id, "{\"n\":" + (sent.size() - 1) + "}" + " ".repeat(padding));
+        return Write.upsert(INDEX, id, "{\"n\":" + (sent.size() - 1) + "}" + " ".repeat(padding));
     }
 
     public void acked(Write write, Ack ack) {
@@ -89,23 +91,36 @@ public final class History {
     }
 
     private Slot place(Write write, int shard, long position, long timestamp) {
-        int number = numberOf(write);
-        Sent origin = sent.get(number);
         NavigableMap<Long, Slot> log = logs.get(shard);
-        Slot slot = log.computeIfAbsent(position, empty -> new Slot(number, timestamp));
-        check(origin.shard() == shard, "a write is in its own shard", shard, position);
-        check(slot.write == number && slot.timestamp == timestamp, "a position never changes", shard, position);
-        check(positions.computeIfAbsent(number, first -> position) == position, "no write is doubled", shard, position);
+        Slot slot = log.computeIfAbsent(position, empty -> new Slot(new LogRecord(position, timestamp, write)));
+        Write first = slot.record.write();
         check(
-                position > origin.ackedBefore(),
-                "a write follows those acknowledged before it was sent",
+                first.id().equals(write.id())
+                        && Arrays.equals(first.doc(), write.doc())
+                        && slot.record.timestamp() == timestamp,
+                "a position never changes",
                 shard,
                 position);
+        if (write.index().equals(INDEX)) {
+            int number = numberOf(write);
+            Sent origin = sent.get(number);
+            check(origin.shard() == shard, "a write is in its own shard", shard, position);
+            check(
+                    positions.computeIfAbsent(number, unplaced -> position) == position,
+                    "no write is doubled",
+                    shard,
+                    position);
+            check(
+                    position > origin.ackedBefore(),
+                    "a write follows those acknowledged before it was sent",
+                    shard,
+                    position);
+        }
         Map.Entry<Long, Slot> before = log.lowerEntry(position);
         Map.Entry<Long, Slot> after = log.higherEntry(position);
         check(
-                (before == null || before.getValue().timestamp <= timestamp)
-                        && (after == null || after.getValue().timestamp >= timestamp),
+                (before == null || before.getValue().record.timestamp() <= timestamp)
+                        && (after == null || after.getValue().record.timestamp() >= timestamp),
                 "timestamps never fall",
                 shard,
                 position);
@@ -120,12 +135,24 @@ public final class History {
             check(log.size() == tail && log.ceilingKey(tail) == null, "nothing released is lost", shard, tail);
             Map<Integer, Integer> lastOfProducer = new HashMap<>();
             for (Map.Entry<Long, Slot> slot : log.entrySet()) {
-                int write = slot.getValue().write;
-                Integer earlier = lastOfProducer.put(sent.get(write).producer(), write);
-                check(earlier == null || earlier < write, "a producer's writes keep their order", shard, slot.getKey());
+                Write write = slot.getValue().record.write();
+                if (write.index().equals(INDEX)) {
+                    int number = numberOf(write);
+                    Integer earlier = lastOfProducer.put(sent.get(number).producer(), number);
+                    check(
+                            earlier == null || earlier < number,
+                            "a producer's writes keep their order",
+                            shard,
+                            slot.getKey());
+                }
                 check(slot.getValue().label != null, "every write can be read", shard, slot.getKey());
             }
         }
+    }
+
+    /** All that has been seen of a shard, in order. */
+    public List<LogRecord> records(int shard) {
+        return logs.get(shard).values().stream().map(slot -> slot.record).toList();
     }
 
     /** One past the shard's highest acknowledged position. */

@@ -5,7 +5,7 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores: {@code Seeds FIRST COUNT}. One seed alone replays, with its stack trace. */
 public final class Seeds {
-    private static final int FAILURES_SHOWN = 20;
+    private static final int FAILURES_SHOWN = 50;
 
     private Seeds() {}
 
@@ -13,12 +13,14 @@ public final class Seeds {
         long first = Long.parseLong(arguments[0]);
         long count = Long.parseLong(arguments[1]);
         AtomicLong failed = new AtomicLong();
+        AtomicLong waiting = new AtomicLong();
         AtomicLong writes = new AtomicLong();
         AtomicLong segments = new AtomicLong();
         AtomicLong faults = new AtomicLong();
         LongStream.range(first, first + count).parallel().forEach(seed -> {
             try {
                 Simulation.Summary summary = Simulation.run(seed);
+                waiting.addAndGet(summary.waits() ? 1 : 0);
                 writes.addAndGet(summary.writes());
                 segments.addAndGet(summary.segments());
                 faults.addAndGet(summary.faults());
@@ -34,8 +36,8 @@ public final class Seeds {
                 }
             }
         });
-        System.out.println(count + " seeds, " + failed + " failed; " + writes + " writes, " + segments + " segments, "
-                + faults + " faults and orders");
+        System.out.println(count + " seeds, " + failed + " failed, " + waiting + " left a shard waiting; " + writes
+                + " writes, " + segments + " segments, " + faults + " faults and orders");
         System.exit(failed.get() == 0 ? 0 : 1);
     }
 }

@@ -2,43 +2,27 @@ package dev.shardlog.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.broker.Broker;
-import dev.shardlog.broker.BrokerBackend;
-import dev.shardlog.broker.BrokerTuning;
-import dev.shardlog.bucket.CheckedBucket;
-import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BackendSpec;
-import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.coordinator.Coordinator;
-import dev.shardlog.log.LogTuning;
+import dev.shardlog.gateway.Gateway;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.metadata.MetadataMember;
-import dev.shardlog.metadata.MetadataTuning;
-import dev.shardlog.objectlog.ObjectBackend;
-import dev.shardlog.objectlog.ObjectLog;
-import dev.shardlog.objectlog.ObjectTuning;
-import dev.shardlog.reader.LogReader;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
-import dev.shardlog.writer.Writer;
-import dev.shardlog.writer.WriterTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,44 +34,33 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Every role that carries the log, on simulated hosts. */
+/** Every role but the bundled object store, on simulated hosts. */
 public final class SimCluster {
     public static final String BROKERS = "brokers";
     public static final String OBJECTS = "objects";
 
-    /** How large the cluster is. */
-    public record Shape(int shards, int metadata, int coordinators, int writers, int brokers, int objectLogs) {
+    /** How large the cluster is, and how long it keeps its log. One with indexers also serves the HTTP API. */
+    public record Shape(
+            int shards,
+            int metadata,
+            int coordinators,
+            int writers,
+            int brokers,
+            int objectLogs,
+            int indexers,
+            Duration retention) {
         public static final Shape SMALL = new Shape(4, 3, 1, 2, 3, 2);
+
+        /** A plain log, whose cleanup is eager. */
+        public Shape(int shards, int metadata, int coordinators, int writers, int brokers, int objectLogs) {
+            this(shards, metadata, coordinators, writers, brokers, objectLogs, 0, Duration.ofSeconds(1));
+        }
     }
 
     /** A process, with its handles on the metadata and the backends. */
     public record Running(SimNode node, MetadataClient metadata, Function<String, Backend> backends) {}
 
-    private static final long RETENTION_MILLIS = 1000;
-
-    /** Small enough that a short run rolls segments, takes checkpoints, fills queues and misses the cache. */
-    private static final WriterTuning WRITER = new WriterTuning(
-            new LogTuning(48, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
-            Duration.ofNanos(500_000),
-            64 << 10,
-            4 << 10,
-            6000,
-            32 << 10,
-            Duration.ofSeconds(3));
-
-    private static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
-    private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
-            440,
-            Duration.ofMillis(17),
-            Duration.ofMillis(200),
-            100_000,
-            Duration.ofMillis(60),
-            1.0,
-            768 << 10,
-            16 << 10,
-            8,
-            Duration.ofSeconds(3),
-            Duration.ofSeconds(4));
+    private static final int REPLICAS = 2;
 
     private final World world;
     private final SimBucket bucket;
@@ -96,6 +69,9 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
+    private final Map<String, Duration> skews = new HashMap<>();
+    private final Map<String, Gateway> gateways = new HashMap<>();
+    private final boolean servesHttp;
     private List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
@@ -109,9 +85,16 @@ public final class SimCluster {
         name(Role.WRITER, shape.writers());
         name(Role.BROKER, shape.brokers());
         name(Role.OBJECT_LOG, shape.objectLogs());
+        name(Role.INDEXER, shape.indexers());
+        this.servesHttp = shape.indexers() > 0;
         this.members = names(Role.METADATA).stream().map(World::addressOf).toList();
         Command.Create create = new Command.Create(
-                new Settings("simulated", shape.shards(), 0, RETENTION_MILLIS, roles),
+                new Settings(
+                        "simulated",
+                        shape.shards(),
+                        servesHttp ? REPLICAS : 0,
+                        shape.retention().toMillis(),
+                        roles),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 backend);
         roles.forEach((name, role) -> {
@@ -125,6 +108,11 @@ public final class SimCluster {
 
     private void name(Role role, int count) {
         IntStream.rangeClosed(1, count).forEach(number -> roles.put(role.label() + "-" + number, role));
+    }
+
+    /** As {@link #add(Role, String)}, with the backend that the role has served from the start. */
+    public String add(Role role) {
+        return add(role, usualBackend(role));
     }
 
     /** Starts a node that the cluster has never heard of, and returns its name. Only a server has a backend. */
@@ -151,54 +139,45 @@ public final class SimCluster {
 
     /** Turns off, for good, the nodes that the cluster has let go. */
     public void turnOffRemoved() {
-        for (String name : names()) {
-            if (newest.hasLeft(name)) {
-                node(name).kill();
-                roles.remove(name);
-            }
-        }
+        names().stream().filter(newest::hasLeft).forEach(this::turnOff);
+    }
+
+    public void turnOff(String name) {
+        node(name).kill();
+        roles.remove(name);
+    }
+
+    /** Sets a machine's clock wrong, also for the processes that start there later. */
+    public void skewClock(String name, Duration offset) {
+        skews.put(name, offset);
+        node(name).skewClock(offset);
     }
 
     /** Starts a node of the cluster on the given disk. */
     public void start(String name, SimDisk disk) {
         Running process = attach(name, disk);
         SimNode node = process.node();
-        Network network = node.network();
-        Metadata metadata = process.metadata();
         Role role = roleOf(name);
-        String backend =
-                backendOf.getOrDefault(name, role == Role.BROKER ? BROKERS : role == Role.OBJECT_LOG ? OBJECTS : "");
-        Registry registry = new BackendRegistry(metadata, backend);
+        String backend = backendOf.getOrDefault(name, usualBackend(role));
+        node.skewClock(skews.getOrDefault(name, Duration.ZERO));
         Member self = new Member(name, role, name, backend, node.address(), "", 0, Registry.Liveness.UP);
-        Presence presence = recorded(new Membership(node, process.metadata(), self));
+        SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
-            case METADATA -> {
-                MetadataMember member = new MetadataMember(node, network, disk, node.address(), members, METADATA);
-                node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
-            }
-            case COORDINATOR ->
-                new Coordinator(
-                        node,
-                        metadata,
-                        presence,
-                        process.backends(),
-                        new LogReader(node, network, metadata, process.backends(), Duration.ZERO)::tails);
-            case WRITER -> new Writer(node, network, metadata, presence, process.backends(), WRITER);
-            case BROKER -> new Broker(node, network, disk, registry, presence, BrokerTuning.SMALL);
-            case OBJECT_LOG -> {
-                CheckedBucket checked = new CheckedBucket(
-                        node,
-                        strayBuckets
-                                .getOrDefault(name, bucket)
-                                .view(node, backend.equals(OBJECTS) ? "" : backend + "/"),
-                        presence,
-                        BucketRecord.ofBackend(metadata, backend),
-                        () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
-                        ObjectLog.TRIAL_PERIOD);
-                new ObjectLog(node, network, checked, registry, checked.presence(), OBJECT_LOG);
-            }
-            case OBJECT_STORE, INDEXER -> throw new IllegalArgumentException(role.label() + " is not simulated");
+            case METADATA -> parts.startMetadata(members);
+            case COORDINATOR -> parts.startCoordinator();
+            case WRITER -> parts.startWriter(servesHttp ? 1 << 20 : 64 << 10);
+            case BROKER -> parts.startBroker(backend);
+            case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
+            case INDEXER -> parts.startIndexer(bucket);
+            case OBJECT_STORE -> throw new IllegalArgumentException(role.label() + " is not simulated");
         }
+        if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
+            gateways.put(name, parts.startGateway());
+        }
+    }
+
+    private static String usualBackend(Role role) {
+        return role == Role.BROKER ? BROKERS : role == Role.OBJECT_LOG ? OBJECTS : "";
     }
 
     /** Starts a process that follows the metadata and can read the backends, but is no member. */
@@ -214,16 +193,9 @@ public final class SimCluster {
         Running process = new Running(
                 node,
                 metadata,
-                backend -> backends.computeIfAbsent(backend, unopened -> open(node, metadata, backend)));
+                backend -> backends.computeIfAbsent(backend, unopened -> SimRoles.connect(node, metadata, backend)));
         processes.put(name, process);
         return process;
-    }
-
-    private static Backend open(SimNode node, Metadata metadata, String backend) {
-        Registry registry = new BackendRegistry(metadata, backend);
-        return metadata.state().backend(backend).servedBy() == Role.BROKER
-                ? new BrokerBackend(node, node.network(), registry)
-                : new ObjectBackend(node, node.network(), registry);
     }
 
     private Presence recorded(Presence presence) {
@@ -283,12 +255,23 @@ public final class SimCluster {
                 .orElse("");
     }
 
+    /** The cluster has not turned green in time. */
+    static final class NotGreen extends AssertionError {
+        NotGreen(String why) {
+            super(why);
+        }
+    }
+
     public void awaitGreen() {
         for (int tenths = 0; tenths < 1200 && !trouble().isEmpty(); tenths++) {
             world.runFor(Duration.ofMillis(100));
         }
         if (!trouble().isEmpty()) {
-            throw new AssertionError("the cluster did not converge: " + trouble() + "; " + conditions);
+            throw new NotGreen("the cluster did not converge: " + trouble() + "; "
+                    + names().stream()
+                            .filter(name -> !condition(name).ready())
+                            .map(name -> name + ": " + condition(name).waitingFor())
+                            .toList());
         }
     }
 
@@ -307,6 +290,11 @@ public final class SimCluster {
         return requireNonNull(processes.get(name));
     }
 
+    /** The HTTP API of a writer's or an indexer's latest process. */
+    public Gateway gateway(String name) {
+        return requireNonNull(gateways.get(name));
+    }
+
     public SimNode node(String name) {
         return process(name).node();
     }
@@ -319,8 +307,10 @@ public final class SimCluster {
         return List.copyOf(roles.keySet());
     }
 
-    public List<String> names(Role role) {
-        return roles.keySet().stream().filter(name -> roles.get(name) == role).toList();
+    public List<String> names(Role... wanted) {
+        return roles.keySet().stream()
+                .filter(name -> List.of(wanted).contains(roleOf(name)))
+                .toList();
     }
 
     public World world() {

@@ -3,27 +3,46 @@ package dev.shardlog.simulator;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimBucket;
-import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** One seeded run: load, faults, and then the checks that everything has converged and nothing was lost. */
 public final class Simulation {
-    /** What a run did. Two runs of one seed give equal summaries. */
-    public record Summary(long trace, int writes, int segments, int faults) {}
+    /**
+     * What a run did. Two runs of one seed give equal summaries.
+     *
+     * @param waits whether it ended early, with a shard that rightly waits for a block of which no copy is left
+     */
+    public record Summary(long trace, int writes, int segments, int faults, boolean waits) {}
 
     private static final Duration FAULTS_FOR = Duration.ofSeconds(8);
 
+    private static final List<Duration> RETENTIONS = List.of(
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(8),
+            Duration.ofHours(1));
+
+    /** Enough for every scrubber to come round, and for the repairs. */
+    private static final int SECONDS_TO_MEND = 60;
+
     private Simulation() {}
+
+    /** Whether the seed has indexers, gateways and clients of the HTTP API. */
+    public static boolean hasIndexers(long seed) {
+        return seed % 5 == 1;
+    }
 
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
         World world = new World(seed);
         RandomGenerator random = world.random();
-        if (seed % 16 != 0) {
+        if (seed % (hasIndexers(seed) ? 4 : 16) != 0) {
             world.wires().skipEncoding();
         }
         if (seed % 3 == 0) {
@@ -35,7 +54,9 @@ public final class Simulation {
                 random.nextInt(1, 3),
                 random.nextInt(2, 4),
                 random.nextInt(4) == 0 ? 4 : 3,
-                random.nextInt(1, 3));
+                random.nextInt(1, 3),
+                hasIndexers(seed) ? random.nextInt(2, 4) : 0,
+                RETENTIONS.get(random.nextInt(RETENTIONS.size())));
         List<String> story = List.of();
         try {
             SimCluster cluster =
@@ -50,8 +71,16 @@ public final class Simulation {
             Clients clients = new Clients(cluster);
             Nemesis nemesis = new Nemesis(cluster, clients);
             story = nemesis.story();
-            exercise(cluster, clients, nemesis);
-            return new Summary(world.trace(), clients.history().ackedWrites(), chains.segments(), story.size());
+            boolean waits = false;
+            try {
+                exercise(cluster, clients, nemesis);
+            } catch (SimCluster.NotGreen stuck) {
+                waits = nemesis.rotsDisks() && Copies.aShardRightlyWaits(cluster, clients.history());
+                if (!waits) {
+                    throw stuck;
+                }
+            }
+            return new Summary(world.trace(), clients.history().ackedWrites(), chains.segments(), story.size(), waits);
         } catch (RuntimeException | AssertionError broken) {
             throw new AssertionError(
                     "seed " + seed + ", " + shape + ": " + broken.getMessage() + "\n  " + String.join("\n  ", story),
@@ -78,13 +107,23 @@ public final class Simulation {
         clients.oneAtATime(Duration.ofMillis(40));
         clients.checkTails(Duration.ofMillis(200));
 
+        Registrar registrar = new Registrar(cluster);
+        if (nemesis.keepsTrueTime()) {
+            cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros));
+        }
+        Optional<Shop> shop = cluster.names(Role.INDEXER).isEmpty() ? Optional.empty() : Optional.of(new Shop(cluster));
+
         nemesis.rage(FAULTS_FOR);
 
+        registrar.stop();
         cluster.awaitGreen();
+        shop.ifPresent(Shop::close);
         Map<Integer, Long> tails = clients.finish();
+        checkCopies(cluster, nemesis.rotsDisks() ? SECONDS_TO_MEND : 1);
         if (lags) {
-            surviveTheWorst(cluster);
-            last.follow().commit();
+            nemesis.doTheWorst();
+            cluster.awaitGreen();
+            last.follow();
         }
         cluster.world()
                 .runUntil(
@@ -92,23 +131,18 @@ public final class Simulation {
                         List.of(tails, live, last),
                         () -> live.hasReached(tails) && last.hasReached(tails));
         clients.history().checkComplete(tails);
+        shop.ifPresent(closed -> closed.audit(clients.history()));
     }
 
-    /** Durable means that it survives a power loss everywhere, plus the loss of any one disk. */
-    private static void surviveTheWorst(SimCluster cluster) {
+    /** Green means that every copy exists. A segment that has only just ended may take a moment. */
+    private static void checkCopies(SimCluster cluster, int seconds) {
         cluster.awaitGreen();
-        cluster.turnOffRemoved();
-        RandomGenerator random = cluster.world().random();
-        List<String> candidates = cluster.names(random.nextBoolean() ? Role.BROKER : Role.METADATA);
-        String wiped = candidates.get(random.nextInt(candidates.size()));
-        cluster.names().forEach(name -> cluster.node(name).kill());
-        for (String name : cluster.names()) {
-            if (name.equals(wiped)) {
-                cluster.start(name, new SimDisk(random));
-            } else {
-                cluster.reboot(name);
+        for (int left = seconds; !Copies.missing(cluster).isEmpty(); left--) {
+            if (left == 0) {
+                throw new AssertionError("green, with " + Copies.missing(cluster));
             }
+            cluster.world().runFor(Duration.ofSeconds(1));
+            cluster.awaitGreen();
         }
-        cluster.awaitGreen();
     }
 }

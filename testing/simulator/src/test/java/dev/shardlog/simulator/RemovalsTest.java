@@ -73,6 +73,21 @@ class RemovalsTest {
     }
 
     @Test
+    void aClientThatHeardNothingWhileEveryWriterWasReplacedFindsTheNewOnes() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.call(0).await();
+        List<String> old = scene.cluster.names(Role.WRITER);
+        Wires.Rule cut = scene.world.wires().isolate("app");
+        scene.cluster.add(Role.WRITER);
+        scene.cluster.awaitGreen();
+        dismiss(scene, old);
+        awaitDeparture(scene, old);
+        cut.lift();
+
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+    }
+
+    @Test
     void brokersThatWereDeclaredLostAndRemovedCanStillBringTheirWritesBack() {
         Scene scene = new Scene(1, BROKERS);
         IntStream.range(0, 5).forEach(write -> scene.call(0).await());

@@ -17,6 +17,7 @@ class SimulationTest {
                 LongStream.range(0, SEEDS).parallel().mapToObj(Simulation::run).toList();
         assertThat(runs.stream().mapToInt(Simulation.Summary::writes).sum()).isGreaterThan(100 * SEEDS);
         assertThat(runs.stream().mapToInt(Simulation.Summary::faults).sum()).isGreaterThan(5 * SEEDS);
+        assertThat(runs).filteredOn(Simulation.Summary::waits).hasSizeLessThan(SEEDS / 100);
     }
 
     @ParameterizedTest

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -163,6 +165,20 @@ public final class SimDisk implements Disk {
     /** A file's bytes, unreadable ones too. It does not count as a read. */
     public byte[] peek(String name) {
         return Arrays.copyOf(contents(name).seen, contents(name).size);
+    }
+
+    /** What could be read of each file after any power loss, with zeros for unreadable sectors. */
+    public List<byte[]> peekSynced() {
+        List<byte[]> all = new ArrayList<>();
+        for (Contents contents : syncedFolder.values()) {
+            byte[] bytes = Arrays.copyOf(contents.synced, contents.syncedSize);
+            contents.unreadableSectors.stream()
+                    .map(sector -> sector * SECTOR_BYTES)
+                    .filter(at -> at < bytes.length)
+                    .forEach(at -> Arrays.fill(bytes, at, Math.min(at + SECTOR_BYTES, bytes.length), (byte) 0));
+            all.add(bytes);
+        }
+        return all;
     }
 
     /** The names of the files that are not empty, sorted. */

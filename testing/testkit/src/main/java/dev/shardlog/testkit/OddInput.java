@@ -1,4 +1,4 @@
-package dev.shardlog.node.warmup;
+package dev.shardlog.testkit;
 
 import java.util.List;
 import java.util.function.Supplier;
@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Draws JSON text with the Unicode, numbers, names and shapes that have broken parsers and indexes. */
-final class OddInput {
+public final class OddInput {
     private static final List<String> NAMES =
             List.of("a", "b", "c", "n", "a.b", "a.b.c", "b.n", "price", "t", "t.keyword");
     private static final List<String> ODD_NAMES = List.of(
@@ -91,19 +91,19 @@ final class OddInput {
 
     private final RandomGenerator random;
 
-    OddInput(RandomGenerator random) {
+    public OddInput(RandomGenerator random) {
         this.random = random;
     }
 
-    <T> T oneOf(List<T> choices) {
+    public <T> T oneOf(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 
-    String id() {
+    public String id() {
         return quoted(random.nextInt(200) == 0 ? "\\ud83d" : oneOf(IDS));
     }
 
-    String name() {
+    public String name() {
         return quoted(
                 switch (random.nextInt(12)) {
                     case 0 -> oneOf(ODD_NAMES);
@@ -112,7 +112,7 @@ final class OddInput {
                 });
     }
 
-    String scalar() {
+    public String scalar() {
         return switch (random.nextInt(8)) {
             case 0 -> oneOf(List.of("null", "true", "false"));
             case 1, 2 -> quoted(oneOf(TEXTS));
@@ -125,11 +125,11 @@ final class OddInput {
         return random.nextBoolean() ? oneOf(NUMBERS) : Integer.toString(random.nextInt(-3, 30));
     }
 
-    String document() {
+    public String document() {
         return object(() -> value(1));
     }
 
-    String amounts() {
+    public String amounts() {
         return object(this::number);
     }
 
@@ -153,7 +153,7 @@ final class OddInput {
         return Stream.generate(each).limit(random.nextInt(3)).collect(Collectors.joining(" ,", open, close));
     }
 
-    String search() {
+    public String search() {
         String field = name();
         String query = oneOf(List.of(
                 "{'term':{F:V}}",

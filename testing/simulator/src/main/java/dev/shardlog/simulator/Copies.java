@@ -1,0 +1,77 @@
+package dev.shardlog.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.Rot;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/** Looks at the brokers' disks, to see whether every copy exists that a green cluster claims. */
+final class Copies {
+    private static final int WANTED = 3;
+
+    private static final Pattern WAIT = Pattern.compile("waits for a sound copy of position (\\d+) of shard (\\d+)");
+
+    private Copies() {}
+
+    /** The first ended segment that lacks a sound copy, in words; empty if none does. */
+    static String missing(SimCluster cluster) {
+        Map<SegmentId, Integer> whole = new HashMap<>();
+        for (String broker : cluster.names(Role.BROKER)) {
+            Map<SegmentId, BitSet> offsets = new HashMap<>();
+            for (Rot.Key block : Rot.soundBlocks(cluster.node(broker).disk())) {
+                offsets.computeIfAbsent(block.segment(), unseen -> new BitSet())
+                        .set((int) block.offset(), (int) block.offset() + block.span());
+            }
+            cluster.state()
+                    .segmentsOn(broker)
+                    .filter(segment -> offsets.getOrDefault(segment.storedAs(), new BitSet())
+                                    .nextClearBit(0)
+                            >= endedLength(segment))
+                    .forEach(segment -> whole.merge(segment.id(), 1, Integer::sum));
+        }
+        return cluster.state().shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.backend().equals(SimCluster.BROKERS) && endedLength(segment) > 0)
+                .filter(segment -> whole.getOrDefault(segment.id(), 0) < WANTED)
+                .map(segment -> whole.getOrDefault(segment.id(), 0) + " sound copies of " + segment)
+                .findFirst()
+                .orElse("");
+    }
+
+    /**
+     * Whether a takeover waits for a block that is really gone, and that nobody was told of. Beside damage and a lost disk,
+     * a block that only one broker ever had looks like one that was acknowledged, so promise 1 has its shard wait.
+     */
+    static boolean aShardRightlyWaits(SimCluster cluster, History history) {
+        List<MatchResult> waits = cluster.names(Role.WRITER).stream()
+                .flatMap(writer ->
+                        WAIT.matcher(cluster.condition(writer).waitingFor()).results())
+                .toList();
+        return !waits.isEmpty()
+                && waits.stream()
+                        .allMatch(wait -> isGone(
+                                cluster, history, Integer.parseInt(wait.group(2)), Long.parseLong(wait.group(1))));
+    }
+
+    private static boolean isGone(SimCluster cluster, History history, int shard, long position) {
+        Segment open = requireNonNull(cluster.state().shard(shard).chain().open());
+        long offset = open.offsetOf(position);
+        return history.records(shard).stream().allMatch(record -> record.position() < position)
+                && cluster.names(Role.BROKER).stream()
+                        .flatMap(broker -> Rot.soundBlocks(cluster.node(broker).disk()).stream())
+                        .noneMatch(block -> block.segment().equals(open.id()) && block.offset() == offset);
+    }
+
+    private static long endedLength(Segment segment) {
+        Segment.End end = segment.end();
+        return end == null ? 0 : end.length();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.shardlog.simulator;
+
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The model of the indexes: what a complete log means, worked out on plain maps. */
+final class Replay {
+    /** @param n null while the document is absent */
+    private record Version(long position, @Nullable Long n, double price) {}
+
+    private final Map<String, Map<String, List<Version>>> indexes = new TreeMap<>();
+    private final Set<String> rejections = new TreeSet<>();
+
+    Replay(History history) {
+        for (int shard = 0; shard < history.shards(); shard++) {
+            for (LogRecord record : history.records(shard)) {
+                if (covers(record.write().index())) {
+                    apply(record, shard, history.shards());
+                }
+            }
+        }
+    }
+
+    /** Of odd documents the model knows nothing, and keys are no documents. */
+    static boolean covers(String index) {
+        return !index.equals(Shop.ODD) && !index.startsWith("_");
+    }
+
+    static JsonNode read(Write write) {
+        return ApiJson.MAPPER.readTree(write.doc());
+    }
+
+    private void apply(LogRecord record, int shard, int shards) {
+        Write write = record.write();
+        Map<String, List<Version>> index = indexes.computeIfAbsent(write.index(), created -> new TreeMap<>());
+        Version absent = new Version(record.position(), null, 0);
+        if (write.op() == Op.DROP) {
+            index.forEach((id, versions) -> {
+                if (Write.shardOf(write.index(), id, shards) == shard) {
+                    versions.add(absent);
+                }
+            });
+            return;
+        }
+        List<Version> versions =
+                index.computeIfAbsent(write.id(), unseen -> new ArrayList<>(List.of(new Version(-1, null, 0))));
+        Version old = versions.getLast();
+        Long before = old.n();
+        JsonNode doc = read(write);
+        if (write.op() == Op.DELETE) {
+            versions.add(absent);
+        } else if (write.op() == Op.UPSERT && !doc.path("price").isString()) {
+            versions.add(new Version(
+                    record.position(),
+                    doc.path("n").longValue(),
+                    doc.path("price").asDouble(0)));
+        } else if (write.op() == Op.ADD && before != null) {
+            versions.add(new Version(record.position(), before + doc.path("n").longValue(), old.price()));
+        } else {
+            rejections.add(shard + ":" + record.position());
+        }
+    }
+
+    Set<String> indexes() {
+        return indexes.keySet();
+    }
+
+    Set<String> everIn(String index) {
+        return indexes.getOrDefault(index, Map.of()).keySet();
+    }
+
+    /** Whether the document had this {@code n}, or none, at any time after all below {@code floor} was applied. */
+    boolean heldSince(long floor, String index, String id, @Nullable Long n) {
+        for (Version version : indexes.getOrDefault(index, Map.of())
+                .getOrDefault(id, List.of(new Version(-1, null, 0)))
+                .reversed()) {
+            if (Objects.equals(version.n(), n)) {
+                return true;
+            }
+            if (version.position() < floor) {
+                break;
+            }
+        }
+        return false;
+    }
+
+    /** The {@code n} of each document that is there in the end, and costs at least this. */
+    Map<String, Long> documents(String index, double leastPrice) {
+        Map<String, Long> documents = new TreeMap<>();
+        indexes.getOrDefault(index, Map.of()).forEach((id, versions) -> {
+            Long n = versions.getLast().n();
+            if (n != null && versions.getLast().price() >= leastPrice) {
+                documents.put(id, n);
+            }
+        });
+        return documents;
+    }
+
+    /** Each as {@code SHARD:POSITION}. */
+    Set<String> rejections() {
+        return rejections;
+    }
+}

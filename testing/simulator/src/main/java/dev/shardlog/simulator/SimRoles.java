@@ -1,0 +1,145 @@
+package dev.shardlog.simulator;
+
+import dev.shardlog.broker.Broker;
+import dev.shardlog.broker.BrokerBackend;
+import dev.shardlog.broker.BrokerTuning;
+import dev.shardlog.bucket.CheckedBucket;
+import dev.shardlog.cluster.BackendRegistry;
+import dev.shardlog.cluster.BucketRecord;
+import dev.shardlog.cluster.Membership;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.coordinator.Coordinator;
+import dev.shardlog.gateway.Gateway;
+import dev.shardlog.indexer.Indexer;
+import dev.shardlog.indexer.IndexerTuning;
+import dev.shardlog.indexer.LogSource;
+import dev.shardlog.log.LogTuning;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.metadata.MetadataMember;
+import dev.shardlog.metadata.MetadataTuning;
+import dev.shardlog.objectlog.ObjectBackend;
+import dev.shardlog.objectlog.ObjectLog;
+import dev.shardlog.objectlog.ObjectTuning;
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Presence;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.writer.Writer;
+import dev.shardlog.writer.WriterTuning;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** Builds each role on a simulated process, as a real node does on its host. */
+final class SimRoles {
+    static final String TOKEN = "simulated";
+
+    private static final MetadataTuning METADATA = new MetadataTuning(32, 16, 16 << 10);
+    private static final ObjectTuning OBJECT_LOG = new ObjectTuning(
+            440,
+            Duration.ofMillis(17),
+            Duration.ofMillis(200),
+            100_000,
+            Duration.ofMillis(60),
+            1.0,
+            768 << 10,
+            16 << 10,
+            8,
+            Duration.ofSeconds(3),
+            Duration.ofSeconds(4));
+
+    private static final Duration TRIAL_PERIOD = Duration.ofMinutes(5);
+
+    private final SimNode node;
+    private final Network network;
+    private final MetadataClient metadata;
+    private final Function<String, Backend> backends;
+    private final Presence presence;
+
+    SimRoles(SimCluster.Running process, Presence presence) {
+        this.node = process.node();
+        this.network = node.network();
+        this.metadata = process.metadata();
+        this.backends = process.backends();
+        this.presence = presence;
+    }
+
+    void startMetadata(List<Address> members) {
+        MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
+        node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
+    }
+
+    void startCoordinator() {
+        var _ = new Coordinator(node, metadata, presence, backends, reader(Duration.ZERO)::tails);
+    }
+
+    /**
+     * It is small enough that a short run rolls segments, takes checkpoints, fills queues and misses the cache.
+     *
+     * @param queueBytes at least twice the largest request, as on a real writer
+     */
+    void startWriter(long queueBytes) {
+        WriterTuning tuning = new WriterTuning(
+                new LogTuning(48, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
+                Duration.ofNanos(500_000),
+                queueBytes,
+                4 << 10,
+                6000,
+                32 << 10,
+                Duration.ofSeconds(3));
+        var _ = new Writer(node, network, metadata, presence, backends, tuning);
+    }
+
+    void startBroker(String backend) {
+        var _ = new Broker(
+                node, network, node.disk(), new BackendRegistry(metadata, backend), presence, BrokerTuning.SMALL);
+    }
+
+    void startObjectLog(SimBucket bucket, String backend) {
+        CheckedBucket checked = new CheckedBucket(
+                node,
+                bucket.view(node, backend.equals(SimCluster.OBJECTS) ? "" : backend + "/"),
+                presence,
+                BucketRecord.ofBackend(metadata, backend),
+                () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
+                ObjectLog.TRIAL_PERIOD);
+        var _ = new ObjectLog(
+                node, network, checked, new BackendRegistry(metadata, backend), checked.presence(), OBJECT_LOG);
+    }
+
+    /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
+    void startIndexer(SimBucket bucket) {
+        CheckedBucket checked = new CheckedBucket(
+                node, bucket.view(node), presence, BucketRecord.ofSnapshots(metadata), List::of, TRIAL_PERIOD);
+        var _ = new Indexer(
+                node,
+                network,
+                metadata,
+                checked.presence(),
+                LogSource.of(reader(Duration.ofMillis(20))),
+                checked,
+                new SimFolders(node.disk()),
+                new IndexerTuning(Duration.ofMillis(600), 1L << node.random().nextInt(15, 21), 1 << 20, 2, 16 << 10));
+    }
+
+    Gateway startGateway() {
+        return Gateway.connect(
+                node, network, new MetadataClient(node, network, metadata), backends, node.name(), TOKEN);
+    }
+
+    private LogReader reader(Duration pace) {
+        return new LogReader(node, network, metadata, backends, pace);
+    }
+
+    static Backend connect(SimNode node, Metadata metadata, String backend) {
+        Registry registry = new BackendRegistry(metadata, backend);
+        return metadata.state().backend(backend).servedBy() == Role.BROKER
+                ? new BrokerBackend(node, node.network(), registry)
+                : new ObjectBackend(node, node.network(), registry);
+    }
+}
