@@ -70,9 +70,10 @@ record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleR
                 && rows.stream().noneMatch(row -> row.cells().getFirst().matches("(?s).*[\\t|].*"));
     }
 
-    /** A title, or a label and its value, fills far fewer cells than the table has columns. */
+    /** A title, or a label and its value, fills far fewer cells than the table has columns. A header may leave out its first name. */
     private static boolean isTitle(Row row, int columns) {
-        return row.filled() < columns && (row.filled() <= 2 || row.filled() <= columns / 2);
+        boolean namesTheRest = columns > 2 && row.cells().getFirst().isBlank() && row.filled() == columns - 1;
+        return !namesTheRest && row.filled() < columns && (row.filled() <= 2 || row.filled() <= columns / 2);
     }
 
     /** The one that splits the most rows alike. Failing that, as when rows leave off their empty cells, the one that splits all. */

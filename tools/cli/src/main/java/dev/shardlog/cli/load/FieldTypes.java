@@ -2,11 +2,14 @@ package dev.shardlog.cli.load;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.DynamicNumber;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.documents.values.Values;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +24,17 @@ final class FieldTypes implements RowSink {
     private static final Pattern DATE = Pattern.compile("(19|2[01])[0-9]{2}-[0-9]{2}-[0-9]{2}(T.*)?");
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9][0-9]{0,14})(\\.[0-9]+)?");
-    private static final Set<Kind> NUMBERS = EnumSet.of(Kind.WHOLE, Kind.FRACTION);
+
+    /** Text that a field of whole numbers would take, and cut. */
+    private static final Pattern TEXT_WITH_FRACTION = Pattern.compile("\\s*+[-+]?[0-9]*+\\.0*+[0-9]++\\s*");
+
+    private static final Set<Kind> NUMBERS = EnumSet.of(Kind.WHOLE, Kind.CODE, Kind.FRACTION);
 
     private enum Kind {
         OBJECT,
         WHOLE,
+        /** A whole number that a long holds, and a double may not. */
+        CODE,
         FRACTION,
         QUOTED_NUMBER,
         /** An empty string, which a number or a date takes for no value. */
@@ -38,6 +47,9 @@ final class FieldTypes implements RowSink {
     /** By path, each object before its members, the first line that has each kind of value. */
     private final Map<String, Map<Kind, Long>> paths = new LinkedHashMap<>();
 
+    /** By path, the first line that has a fraction, in quotes or not. */
+    private final Map<String, Long> fractions = new HashMap<>();
+
     private FieldTypes() {}
 
     static FieldTypes of(DocumentFile file) {
@@ -48,40 +60,53 @@ final class FieldTypes implements RowSink {
 
     Map<String, Field> fields() {
         Map<String, Field> fields = new LinkedHashMap<>();
-        paths.forEach((path, kinds) -> fields.put(path, choose(kinds.keySet())));
+        paths.forEach((path, kinds) -> fields.put(path, choose(path, kinds.keySet())));
         return fields;
     }
 
     /** Why fields that hold numbers are text. */
     List<String> caveats() {
-        return paths.entrySet().stream()
-                .filter(path ->
-                        hasNumbers(path.getValue().keySet()) && path.getValue().containsKey(Kind.TEXT))
-                .map(path -> "field '" + path.getKey() + "' holds numbers, and text on line "
-                        + path.getValue().get(Kind.TEXT))
-                .toList();
+        List<String> caveats = new ArrayList<>();
+        paths.forEach((path, kinds) -> {
+            if (hasNumbers(kinds.keySet()) && kinds.containsKey(Kind.TEXT)) {
+                caveats.add("field '" + path + "' holds numbers, and text on line " + kinds.get(Kind.TEXT));
+            } else if (isPartlyQuoted(kinds.keySet()) && kinds.containsKey(Kind.CODE) && fractions.containsKey(path)) {
+                caveats.add("field '" + path + "' holds fractions, and on line " + kinds.get(Kind.CODE)
+                        + " a code that is too long to go with them");
+            }
+        });
+        return caveats;
     }
 
     /** The first line that has a fraction in this field; 0 for none. */
     long lineOfFraction(String path) {
-        return paths.getOrDefault(path, Map.of()).getOrDefault(Kind.FRACTION, 0L);
+        return fractions.getOrDefault(path, 0L);
     }
 
     private static boolean hasNumbers(Set<Kind> kinds) {
         return kinds.stream().anyMatch(NUMBERS::contains);
     }
 
-    private static Field choose(Set<Kind> kinds) {
+    /** Such a field has to be declared, or a string that came first would make it text. */
+    private static boolean isPartlyQuoted(Set<Kind> kinds) {
+        return hasNumbers(kinds)
+                && !NUMBERS.containsAll(kinds)
+                && kinds.stream()
+                        .allMatch(kind -> NUMBERS.contains(kind) || kind == Kind.QUOTED_NUMBER || kind == Kind.EMPTY);
+    }
+
+    private Field choose(String path, Set<Kind> kinds) {
         if (kinds.contains(Kind.OBJECT)) {
             return Field.of(FieldType.OBJECT);
         }
         if (NUMBERS.containsAll(kinds)) {
             return kinds.contains(Kind.FRACTION) ? Field.DYNAMIC_DOUBLE : Field.DYNAMIC_LONG;
         }
-        if (hasNumbers(kinds)
-                && kinds.stream()
-                        .allMatch(kind -> NUMBERS.contains(kind) || kind == Kind.QUOTED_NUMBER || kind == Kind.EMPTY)) {
-            return Field.of(FieldType.DOUBLE);
+        if (isPartlyQuoted(kinds)) {
+            if (!kinds.contains(Kind.CODE)) {
+                return Field.of(FieldType.DOUBLE);
+            }
+            return fractions.containsKey(path) ? Field.DYNAMIC_TEXT : Field.of(FieldType.LONG);
         }
         if (kinds.equals(Set.of(Kind.BOOLEAN))) {
             return Field.of(FieldType.BOOLEAN);
@@ -121,15 +146,32 @@ final class FieldTypes implements RowSink {
                 see(path, Kind.OBJECT, line);
                 members(path + ".", parser, line);
             }
-            case VALUE_NUMBER_INT -> see(path, Kind.WHOLE, line);
-            case VALUE_NUMBER_FLOAT -> see(path, parser.getDoubleValue() % 1 == 0 ? Kind.WHOLE : Kind.FRACTION, line);
+            case VALUE_NUMBER_INT -> see(path, kindOfWhole(parser), line);
+            case VALUE_NUMBER_FLOAT -> {
+                boolean whole = parser.getDoubleValue() % 1 == 0;
+                see(path, whole ? Kind.WHOLE : Kind.FRACTION, line);
+                if (!whole) {
+                    fractions.putIfAbsent(path, line);
+                }
+            }
             case VALUE_TRUE, VALUE_FALSE -> see(path, Kind.BOOLEAN, line);
             default -> {
                 if (!paths.getOrDefault(path, Map.of()).containsKey(Kind.TEXT)) {
                     text(path, parser.getString(), line);
                 }
+                if (TEXT_WITH_FRACTION.matcher(parser.getString()).matches()) {
+                    fractions.putIfAbsent(path, line);
+                }
             }
         }
+    }
+
+    /** Only text holds a code that is too long for a long. */
+    private static Kind kindOfWhole(JsonParser parser) {
+        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+            return Kind.TEXT;
+        }
+        return new DynamicNumber(true, parser.getLongValue()).asReal().whole() ? Kind.CODE : Kind.WHOLE;
     }
 
     private void text(String path, String text, long line) {

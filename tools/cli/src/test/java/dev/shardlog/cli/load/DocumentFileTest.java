@@ -271,6 +271,13 @@ class DocumentFileTest {
     }
 
     @Test
+    void aHeaderThatLeavesOnlyItsFirstColumnUnnamedIsNoTitle() throws IOException {
+        assertThat(read("f.csv", ",id,color\ndesk,a,red\nlamp,b,blue\n"))
+                .containsExactly(
+                        "a {'column_1':'desk','id':'a','color':'red'}", "b {'column_1':'lamp','id':'b','color':'blue'}");
+    }
+
+    @Test
     void aStrayQuoteMergesNoRows() throws IOException {
         String feed = "id\ttitle\tprice\n1\t'Classic desk\t99\n2\tLamp\t5\n3\tMonitor 24'\t120\n";
         for (String saved : List.of(feed, feed.replace('\t', ','), feed.replace("\t5", ""))) {

@@ -52,6 +52,29 @@ class FieldTypesTest {
     }
 
     @Test
+    void noTypeRoundsOrRefusesALongCode() throws IOException {
+        FieldTypes types = of("f.jsonl", """
+                {'gap':1234567890123456789,'mixed':1234567890123456789,'huge':1234567890123456789}
+                {'gap':'','mixed':'0.5','huge':9876543210987654321}
+                """);
+        assertThat(labels(types)).containsExactly("gap long", "mixed text", "huge text");
+        assertThat(types.caveats())
+                .containsExactly(
+                        "field 'mixed' holds fractions, and on line 1 a code that is too long to go with them",
+                        "field 'huge' holds numbers, and text on line 2");
+    }
+
+    @Test
+    void aFractionInQuotesIsAFractionToo() throws IOException {
+        FieldTypes types = of("f.jsonl", """
+                {'quoted':'20.00','padded':'20 '}
+                {'quoted':'19.99','padded':'19.99 '}
+                """);
+        assertThat(types.lineOfFraction("quoted")).isEqualTo(2);
+        assertThat(types.lineOfFraction("padded")).isEqualTo(2);
+    }
+
+    @Test
     void partNumbersAreNoDates() throws IOException {
         assertThat(labels(of("f.csv", "id,mpn,full\n1,4711-01,4711-01-01\n2,2010-10,5210-10-10\n")))
                 .containsExactly("id long", "mpn text", "full text");
