@@ -49,7 +49,6 @@ public final class Router {
 
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
     /** One message. Its entries share a writer, a timeout and a version of the aliases. */
     private final class Call {
@@ -268,7 +267,7 @@ public final class Router {
     }
 
     CompletableFuture<Done> fetchAliases(Address writer) {
-        return network.call(writer, new Aliases.Lookup(), LOOKUP_TIMEOUT).thenApply(fetched -> {
+        return new AliasDownload(network, writer).run().thenApply(fetched -> {
             update(fetched);
             return Done.DONE;
         });

@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,13 +21,14 @@ class DoubtTest {
     private final World world = new World(1);
     private final SimNode app = world.start("app");
     private final SimNode writer = world.start("writer");
-    private int copies;
+    private final List<byte[]> copies = new ArrayList<>();
 
     /** Every copy after the first meets an overloaded shard. */
     private Appended appendAfter(Verdict first) {
         writer.network().serve(Append.class, append -> {
             long[] fields = new long[Append.Answers.FIELDS];
-            Append.Answers.put(fields, 0, 0, copies++ == 0 ? first : Verdict.OVERLOADED, 0, 0);
+            Append.Answers.put(fields, 0, 0, copies.isEmpty() ? first : Verdict.OVERLOADED, 0, 0);
+            copies.add(append.entries());
             return completedFuture(new Append.Answers(fields));
         });
         Router router =
@@ -40,10 +42,12 @@ class DoubtTest {
     }
 
     @Test
-    void anOverloadedShardIsAskedAgainAndLeavesNoDoubt() {
+    void anOverloadedShardIsAskedAgainUnderTheSameNumberAndLeavesNoDoubt() {
         Appended appended = appendAfter(Verdict.OVERLOADED);
 
-        assertThat(copies).isGreaterThan(1);
+        assertThat(copies)
+                .hasSizeGreaterThan(1)
+                .allSatisfy(copy -> assertThat(copy).isEqualTo(copies.getFirst()));
         assertThat(appended.inDoubt().isEmpty()).isTrue();
         assertThat(appended.failure().kind()).isEqualTo(Failure.Kind.OVERLOADED);
     }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record Aliases(long version, Map<String, Alias> byName) {
     public static final Aliases NONE = new Aliases(0, Map.of());
 
+    /** A {@link Page} ends once it has this many names and former indexes. */
+    public static final int PAGE_ROWS = 2000;
+
     /**
      * @param index null if it has no write index
      * @param former newest first
@@ -32,9 +35,12 @@ public record Aliases(long version, Map<String, Alias> byName) {
      */
     public record Former(@Nullable String index, long until, boolean exists) {}
 
-    /** Asks a writer for its copy. */
+    /** @param next the name that the next page starts with; null for the last */
+    public record Page(Aliases part, @Nullable String next) {}
+
+    /** Asks a writer for a page of its copy, from a name on. The first starts from the empty string. */
     @WireName("writer.aliases")
-    public record Lookup() implements Request<Aliases>, Request.FromClient {
+    public record Lookup(String from) implements Request<Page>, Request.FromClient {
         @Override
         public boolean writes() {
             return false;

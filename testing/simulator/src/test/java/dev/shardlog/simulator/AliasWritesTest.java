@@ -15,6 +15,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
@@ -336,6 +337,49 @@ class AliasWritesTest {
 
         assertThatThrownBy(() -> append(second, 2, List.of(price, logged))).hasMessageContaining("later sequence");
         assertThat(indexesOf(List.of(price), later)).containsOnly("new");
+    }
+
+    @Test
+    void aLargeTableOfAliasesComesInPagesOfOneVersion() {
+        scene.change(pointing("old")
+                .andThen(change -> IntStream.range(0, Aliases.PAGE_ROWS)
+                        .forEach(n -> change.addAlias("tenant-" + n, new Names.Target("old", null)))));
+        Wires.Rule laterPages = scene.world
+                .wires()
+                .hold(message -> message.request() instanceof Aliases.Lookup lookup
+                        && message.from().equals("java")
+                        && !lookup.from().isEmpty());
+        List<Write> request = Stream.concat(writes.stream(), scene.writes("tenant-999", 1).stream())
+                .toList();
+        CompletableFuture<List<Ack>> acks = scene.producer("java").append(request);
+        scene.world.runFor(Duration.ofMillis(100));
+        scene.change(pointing("new").andThen(change -> {
+            change.removeAlias("tenant-999", "old");
+            change.addAlias("tenant-999", new Names.Target("new", null));
+        }));
+        assertThat(laterPages.hits()).isPositive();
+        laterPages.lift();
+
+        assertThat(indexesOf(request, scene.world.await(acks))).containsOnly("new");
+    }
+
+    @Test
+    void newSendersWriteThroughAnAliasWhileTheMetadataIsDown() {
+        scene.change(pointing("old"));
+        scene.change(pointing("new"));
+        Wires.Rule outage = scene.world
+                .wires()
+                .drop(message ->
+                        message.from().startsWith("metadata") || message.to().startsWith("metadata"));
+        scene.world.runFor(Duration.ofSeconds(5));
+
+        List<Ack> fromJava = scene.world.await(scene.producer("java").append(writes));
+        List<Write> numbered = scene.writes(SHOP, 30);
+        List<Ack> fromGateway = append(scene.gateway("gateway-3"), 1, numbered);
+        assertThat(outage.hits()).isPositive();
+        outage.lift();
+        assertThat(indexesOf(writes, fromJava)).containsOnly("new");
+        assertThat(indexesOf(numbered, fromGateway)).containsOnly("new");
     }
 
     @Test

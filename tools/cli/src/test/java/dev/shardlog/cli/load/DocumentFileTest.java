@@ -274,7 +274,8 @@ class DocumentFileTest {
     void aHeaderThatLeavesOnlyItsFirstColumnUnnamedIsNoTitle() throws IOException {
         assertThat(read("f.csv", ",id,color\ndesk,a,red\nlamp,b,blue\n"))
                 .containsExactly(
-                        "a {'column_1':'desk','id':'a','color':'red'}", "b {'column_1':'lamp','id':'b','color':'blue'}");
+                        "a {'column_1':'desk','id':'a','color':'red'}",
+                        "b {'column_1':'lamp','id':'b','color':'blue'}");
     }
 
     @Test
