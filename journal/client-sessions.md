@@ -23,6 +23,7 @@ sessions only ever fail, the horizon passes the current version and nobody can i
 Sessions stop a second copy, but not a first one that arrives late. Each command says which earlier ones its sender still awaits, which
 settles that for one client. An operator who gets no answer may back out through another node, though. So an order is refused if another client's order
 has landed since it was issued, and its client issues it again only while the caller waits. A back-out that finds nothing to do, and so commits nothing, does not stop it.
+A [second reading](readings/metadata.md) narrowed this to orders about the same thing, and made two such back-outs commit.
 
 `Switch.id` is gone. An operator's repeat of the latest order is recognised from its plan, which is what the id was a hash of.
 

@@ -22,7 +22,7 @@ None was measured against another. They were judged by reading.
 The leader decides on the state after its whole log, so commits still overlap. That needs MicroRaft to append in the same step, which
 `RaftScheduler.now` arranges and an invariant checks.
 
-The price is size. A changed shard travels as its whole row, without its old segments, where a switch order had only its number.
+The price is size. A changed shard first travelled as its whole row, which [doubled the time of a large switch](readings/metadata.md). Now only its changed fields do.
 
 ## Old logs
 
