@@ -99,7 +99,7 @@ public final class Gateway implements HttpServer.Handler {
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster, offload);
         RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
-        Operators operators = new Operators(metadata);
+        Operators operators = new Operators(loop, metadata);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
         ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators, tokens::has);

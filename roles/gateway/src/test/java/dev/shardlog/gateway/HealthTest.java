@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Health.Color;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.cluster.HistoryEvent;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Address;
@@ -98,6 +99,17 @@ class HealthTest {
         served.api.declareLost("metadata-3").join();
         assertThat(served.<Boolean>look(cluster -> cluster.metadataWaits.isEmpty()))
                 .isTrue();
+    }
+
+    @Test
+    void aLostMemberThatOthersWaitedForIsInTheHistory() {
+        for (String member : List.of("metadata-3", "metadata-3:1")) {
+            served.change(cluster -> cluster.metadataWaits.put(new Address("metadata-2", 1), "waiting for metadata-3"));
+            served.api.declareLost(member).join();
+        }
+        assertThat(served.<List<HistoryEvent>>look(cluster -> cluster.state().history()))
+                .extracting(event -> event.by() + " " + event.what())
+                .containsExactly("cluster declared metadata-3 lost", "cluster declared metadata-3:1 lost");
     }
 
     @Test

@@ -83,16 +83,20 @@ public final class ClusterEndpoints {
     public CompletableFuture<Reply> declareLost(ApiCall call) {
         String name = call.variable("node");
         if (name.contains(":")) {
-            return cluster.stopWaitingFor(Address.parse(name)).thenApply(told -> {
+            return cluster.stopWaitingFor(Address.parse(name)).thenCompose(told -> {
                 if (told.isEmpty()) {
                     throw Failure.conflict("no metadata member is waiting for " + name);
                 }
-                return declared(List.of());
+                return noteLost(call, name);
             });
         }
         return metadata.locate(name)
                 .thenCompose(member -> member.map(cluster::stopWaitingFor).orElseGet(() -> completedFuture(List.of())))
-                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : completedFuture(declared(List.of())));
+                .thenCompose(told -> told.isEmpty() ? recordLost(call, name) : noteLost(call, name));
+    }
+
+    private CompletableFuture<Reply> noteLost(ApiCall call, String member) {
+        return operators.note(call, "declared " + member + " lost").thenApply(noted -> declared(List.of()));
     }
 
     /** Recovery stops waiting for a lost node's copies, so one that still sends heartbeats cannot be declared. */
