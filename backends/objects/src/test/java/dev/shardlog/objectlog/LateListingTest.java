@@ -9,6 +9,7 @@ import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +144,22 @@ class LateListingTest {
         scene.write(2, appender);
         slow.lift();
         assertThat(scene.world.await(tail)).isEqualTo(3);
+    }
+
+    @Test
+    void anObjectThatIsListedBeforeAGetFindsItIsAskedForAgainAfterTheFence() {
+        scene.write(2, appender);
+        scene.services.kill("log-0");
+        Map<String, byte[]> whole = Map.copyOf(scene.bucket.objects());
+        lag(FOR_GOOD); // So that the key stays listed, as if its put were under way.
+        scene.world.await(scene.bucket.view(scene.otherNode).delete(List.of(scene.shared().getLast())));
+        SimBucket.Rule slow = scene.bucket.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("fences/"));
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.until("the fence is on its way", () -> slow.hits() > 0);
+        scene.pass(100);
+        scene.bucket.objects().putAll(whole);
+        slow.lift();
+        assertThat(scene.world.await(tail)).isEqualTo(2);
     }
 
     @Test
