@@ -88,20 +88,45 @@ class LateListingTest {
     @Test
     void aSiteThatLagsShortensNoSegmentThatHasLongBeenIdle() {
         scene.write(2, appender);
-        for (int number = 0; number < 2; number++) {
-            TestAppender neighbour = scene.open(new SegmentId(2, 1, number));
-            scene.write(MANY, neighbour);
-            scene.registry.trim(neighbour.segment());
-            scene.until("cleanup", () -> scene.shared().size() == 2);
-        }
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", () -> scene.shared().size() == 2);
+        TestAppender later = scene.open(new SegmentId(2, 1, 1));
+        scene.write(2, later);
         scene.bucket.setLaggingSite(1, FOR_GOOD);
         scene.services.kill("log-0");
+        scene.sealAndFindTail(later);
+        scene.registry.trim(later.segment());
+        scene.until(
+                "a service that never saw the segment raises the watermark",
+                () -> scene.shared().size() == 2);
+
         CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
         scene.pass(1000);
         scene.bucket.setLaggingSite(0.5, FOR_GOOD);
         assertThat(scene.millisFor(() -> assertThat(scene.world.await(tail)).isEqualTo(2)))
                 .isLessThan(1000);
         scene.assertHolds(appender, 2);
+    }
+
+    @Test
+    void aSealerThatKnewAnOldWatermarkStartsAgain() {
+        scene.pass(100);
+        scene.registry.cutOff("log-1");
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", scene::isClean);
+        lag(FOR_GOOD);
+        scene.write(2, appender);
+        scene.bucket.refuse(call -> {
+            if (call.key().startsWith("fences/")) {
+                scene.registry.reconnect("log-1"); // The news arrives just after the scan has begun.
+            }
+            return false;
+        });
+        assertRecovers(2);
     }
 
     @Test
@@ -152,8 +177,10 @@ class LateListingTest {
         scene.services.kill("log-0");
         Map<String, byte[]> whole = Map.copyOf(scene.bucket.objects());
         lag(FOR_GOOD); // So that the key stays listed, as if its put were under way.
-        scene.world.await(scene.bucket.view(scene.otherNode).delete(List.of(scene.shared().getLast())));
-        SimBucket.Rule slow = scene.bucket.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("fences/"));
+        scene.world.await(
+                scene.bucket.view(scene.otherNode).delete(List.of(scene.shared().getLast())));
+        SimBucket.Rule slow =
+                scene.bucket.hold(call -> call.verb() == Verb.PUT && call.key().startsWith("fences/"));
         CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
         scene.until("the fence is on its way", () -> slow.hits() > 0);
         scene.pass(100);

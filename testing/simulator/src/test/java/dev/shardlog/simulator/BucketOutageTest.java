@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 /** A whole cluster with a bucket that does not answer, or has gone back in time. */
 class BucketOutageTest {
     private static void restart(Scene scene, Role... roles) {
-        List<String> names = Stream.of(roles).flatMap(role -> scene.cluster.names(role).stream()).toList();
+        List<String> names = Stream.of(roles)
+                .flatMap(role -> scene.cluster.names(role).stream())
+                .toList();
         names.forEach(name -> scene.cluster.node(name).kill());
         names.forEach(scene.cluster::reboot);
     }
