@@ -92,6 +92,9 @@ public final class ShardLog {
     private long newestCheckpoint = -1;
     private long bytesUntilCheckpoint;
 
+    /** The size of the checkpoint that the newest segment opens with. */
+    private int openingBytes;
+
     /** Whether a checkpoint is due that is too large to go with a batch. */
     private boolean needsNewSegment;
 
@@ -254,6 +257,7 @@ public final class ShardLog {
         producers.sweep(released, clock.now());
         byte[] checkpoint = checkpoint(start);
         needsNewSegment = false;
+        openingBytes = checkpoint.length;
         int pieceBytes =
                 Math.max(tuning.checkpointBlockBytes(), Math.ceilDiv(checkpoint.length, Segment.MAX_OPENING_BLOCKS));
         Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start)
@@ -394,6 +398,14 @@ public final class ShardLog {
 
     public long segmentOpenedNs() {
         return requireNonNull(current).openedNs;
+    }
+
+    /** The size of the newest segment's checkpoint, if that is not durable yet and was sent {@code within} this time. */
+    public int checkpointBytesUnderWay(Duration within) {
+        OpenSegment newest = bridge == null ? current : bridge.next();
+        return newest == null || newest.hasDurableCheckpoint() || loop.hasElapsed(newest.openedNs, within)
+                ? 0
+                : openingBytes;
     }
 
     public boolean isSegmentFull() {

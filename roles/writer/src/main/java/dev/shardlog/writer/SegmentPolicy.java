@@ -10,6 +10,7 @@ import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Function;
@@ -39,6 +40,9 @@ final class SegmentPolicy {
     /** A round of all lead-ins together copies at most one part in this many of what may be unreleased. */
     private static final int LEAD_IN_PARTS = 6;
 
+    /** Planned cuts and rolls wait while checkpoints of one part in this many of that are under way. */
+    private static final int CHECKPOINT_PARTS = 12;
+
     /** About as long as a cold path would keep a write waiting. */
     private static final int URGENT_TICKS = 5;
 
@@ -48,6 +52,7 @@ final class SegmentPolicy {
     private final Fallback fallback;
     private final WriterTuning tuning;
     private final Runnable steerSoon;
+    private final CheckpointPacer pacer;
 
     SegmentPolicy(
             Loop loop,
@@ -62,6 +67,7 @@ final class SegmentPolicy {
         this.metadata = metadata;
         this.backends = backends;
         this.tuning = tuning;
+        this.pacer = new CheckpointPacer(tuning.unreleasedBytes() / CHECKPOINT_PARTS);
     }
 
     /**
@@ -88,8 +94,17 @@ final class SegmentPolicy {
         return fallback.standingOf(backend) == Fallback.Standing.TRUSTED;
     }
 
-    /** The shard is one of {@code among} that this writer owns. */
-    void steer(OwnedShard owned, ShardLog log, int among) {
+    /** Cuts or rolls each of a writer's shards that is due. */
+    void steer(Collection<OwnedShard> shards) {
+        for (OwnedShard shard : pacer.beginRound(shards)) {
+            ShardLog log = shard.writableLog();
+            if (log != null) {
+                steer(shard, log, shards.size());
+            }
+        }
+    }
+
+    private void steer(OwnedShard owned, ShardLog log, int among) {
         if (!log.canCut()) {
             return;
         }
@@ -101,14 +116,18 @@ final class SegmentPolicy {
                 || (log.isBroken() && loop.hasElapsed(log.segmentOpenedNs(), MIN_AGE_WHEN_BROKEN))) {
             // A bridge needs both segments, so with no metadata store to end it, a working segment is better kept.
             if (log.isBroken()
-                    || (metadata.reachable() && (isUrgent(owned, log) || hasLedIn(owned, log, wanted.get(), among)))) {
+                    || (metadata.reachable()
+                            && (isUrgent(owned, log)
+                                    || (hasLedIn(owned, log, wanted.get(), among) && pacer.admits())))) {
                 owned.lead(null);
                 log.cut(wanted.get());
+                pacer.count(log);
             }
         } else {
             owned.lead(null);
-            if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable()) {
+            if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable() && pacer.admits()) {
                 log.roll();
+                pacer.count(log);
             }
         }
     }

@@ -250,10 +250,10 @@ public final class Writer {
             ShardLog log = shard.writableLog();
             if (log != null) {
                 log.tidy();
-                steering.steer(shard, log, shards.all().size());
                 shard.meter = meters.of(log.segment().backend());
             }
         }
+        steering.steer(shards.all());
     }
 
     private void tick() {

@@ -1,6 +1,7 @@
 package dev.shardlog.simulator;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,12 +14,15 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Healthy producers among many more short-lived ones than a shard remembers. */
@@ -87,20 +91,46 @@ class ChurnTest {
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.GONE));
     }
 
-    /** A simulated shard remembers 4,096 keys, and a writer 6,000. */
-    @Test
-    void aWriterThatIsFullOfKeysRefusesOnlyNewOnes() {
-        Scene two = new Scene(1, new SimCluster.Shape(2, 3, 1, 1, 3, 2), BROKERS);
-        Scene.Call first = two.new Call(ProducerId.claiming(0), 1, 0);
-        Ack ack = first.await();
+    /** One writer, whose shards share the keys from 1 to {@code keys}. */
+    private static Scene withKeys(int shards, int keys) {
+        Scene keyed = new Scene(1, new SimCluster.Shape(shards, 3, 1, 1, 3, 2), BROKERS);
         List<CompletableFuture<Ack>> sent = new ArrayList<>();
-        for (int key = 1; key < 6000; key++) {
-            sent.add(two.new Call(ProducerId.claiming(key), 1, key % 2).send());
-            if (sent.size() == 200 || key == 5999) {
-                sent.forEach(two.world::await);
+        for (int key = 1; key <= keys; key++) {
+            sent.add(keyed.new Call(ProducerId.claiming(key), 1, key % shards).send());
+            if (sent.size() == 200 || key == keys) {
+                sent.forEach(keyed.world::await);
                 sent.clear();
             }
         }
+        return keyed;
+    }
+
+    @Test
+    void shardsWithLargeCheckpointsSwitchInTurnAndWriteMeanwhile() {
+        Scene four = withKeys(4, 1200);
+        four.runMillis(5000);
+        SimBucket.Rule slow = four.cluster.bucket().hold(call -> call.verb() == SimBucket.Verb.PUT);
+        Supplier<List<Integer>> waiting = () -> IntStream.range(0, 4)
+                .filter(shard -> four.open(shard).backend().equals(BROKERS))
+                .boxed()
+                .toList();
+        four.order(OBJECTS);
+        four.until("the first has moved", () -> waiting.get().size() < 4);
+        four.runMillis(300);
+        assertThat(waiting.get())
+                .hasSize(3)
+                .allSatisfy(shard -> four.call(shard).await());
+        slow.lift();
+        four.awaitSettled(OBJECTS);
+        assertThat(four.verify()).isEqualTo(1203);
+    }
+
+    /** A simulated shard remembers 4,096 keys, and a writer 6,000. */
+    @Test
+    void aWriterThatIsFullOfKeysRefusesOnlyNewOnes() {
+        Scene two = withKeys(2, 5999);
+        Scene.Call first = two.new Call(ProducerId.claiming(0), 1, 0);
+        Ack ack = first.await();
         two.runMillis(100);
         assertThatThrownBy(two.new Call(ProducerId.claiming(-1), 1, 0)::await)
                 .hasMessageContaining("limit of idempotency keys");
