@@ -192,6 +192,12 @@ public final class Clients {
                 .retry(PAUSE, () -> true, () -> operator.metadata().commit(command));
     }
 
+    /** Starts another producer, also after {@link #finish}. */
+    public void resume() {
+        writing = true;
+        pipeline(Duration.ofMillis(30), ProducerOptions.DEFAULT);
+    }
+
     /** Stops the producers, waits for their last answers, and returns each shard's tail. */
     public Map<Integer, Long> finish() {
         writing = false;

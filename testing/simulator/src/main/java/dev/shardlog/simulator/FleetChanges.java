@@ -2,6 +2,7 @@ package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.testkit.Wires;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 /** Adds nodes, and removes any number at once. Each is turned off soon after the cluster lets it go. */
 final class FleetChanges {
     private static final int MOST_NODES = 30;
+    private static final int HINDRANCE_MILLIS = 6000;
 
     private final Stage stage;
     private final SimCluster cluster;
@@ -50,7 +52,26 @@ final class FleetChanges {
             List<String> added =
                     old.stream().map(name -> cluster.add(cluster.roleOf(name))).toList();
             dismissed.addAll(old);
+            hinder(old, added);
             stage.until("add " + added + ", then dismiss " + old, () -> old.forEach(this::dismiss));
+        }
+    }
+
+    /** A handover is over so soon that other faults would seldom meet it. */
+    private void hinder(List<String> old, List<String> added) {
+        Wires wires = cluster.world().wires();
+        switch (random.nextInt(3)) {
+            case 0 -> {
+                Wires.Rule rule = wires.drop(
+                        message -> !message.answer() && added.contains(message.from()) && old.contains(message.to()));
+                stage.until("keep " + added + " from calling " + old, HINDRANCE_MILLIS, rule::lift);
+            }
+            case 1 -> {
+                // A link that is held names the old servers, and may outlast them.
+                Wires.Rule rule = wires.hold(message -> !message.answer() && Nemesis.isLink(message.request()));
+                stage.until("hold links", HINDRANCE_MILLIS, rule::lift);
+            }
+            default -> {}
         }
     }
 

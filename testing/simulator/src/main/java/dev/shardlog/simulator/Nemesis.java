@@ -82,6 +82,12 @@ public final class Nemesis {
         }
     }
 
+    /** The cluster may never be whole again after this. */
+    public void destroyALastCopy() {
+        cluster.awaitGreen();
+        new LastCopy(stage).destroy();
+    }
+
     /** Whether no more than one clock is ever wrong. */
     public boolean keepsTrueTime() {
         return clocks.keepsTrueTime();

@@ -59,9 +59,7 @@ final class Shop {
         this.odd = new OddUser(http);
         ShopWriters writers = new ShopWriters(http, ledger);
         stock();
-        repeat(300, writers::writeUnkeyed);
-        repeat(300, writers::writeUnkeyed);
-        repeat(300, writers::writeUnkeyed);
+        stream(150, writers::writeUnkeyed);
         repeat(300, writers::writeKeyed);
         repeat(1000, writers::delete);
         for (String name : List.of(ALIAS, STOCK)) {
@@ -69,9 +67,7 @@ final class Shop {
             AtomicLong sequence = new AtomicLong();
             repeat(200, done -> writers.append(name, producer, sequence.incrementAndGet(), done));
         }
-        for (int reader = 0; reader < 3; reader++) {
-            repeat(150, readers::get);
-        }
+        stream(40, readers::get);
         repeat(700, readers::refreshAndSearch);
         repeat(
                 1000,
@@ -127,6 +123,14 @@ final class Shop {
             if (open) {
                 step.accept(() -> repeat(millis, step));
             }
+        });
+    }
+
+    /** Like {@link #repeat}, but waits for no answer, so that requests also reach a node late in its pause. */
+    private void stream(int millis, Runnable request) {
+        repeat(millis, next -> {
+            request.run();
+            next.run();
         });
     }
 

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** Gets and searches. Each method makes one, and then runs {@code done}. */
+/** Gets and searches.  */
 final class ShopReaders {
     private static final int PAGE = 7;
 
@@ -21,7 +21,7 @@ final class ShopReaders {
         this.ledger = ledger;
     }
 
-    void get(Runnable done) {
+    void get() {
         String name = Shop.drawIndex(http.node.random());
         String id = Shop.drawId(http.node.random());
         Ledger.Moment began = ledger.now();
@@ -37,7 +37,6 @@ final class ShopReaders {
             } else if (isDeleted(name, answer)) {
                 ledger.read(answer, began, name, id, Map.of());
             }
-            done.run();
         });
     }
 

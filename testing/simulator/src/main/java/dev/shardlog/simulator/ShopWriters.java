@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The ways in which programs write over HTTP. Each method makes one call, with its resends, and then runs {@code done}. */
+/** The ways in which programs write over HTTP. Each method makes one call, with its resends. */
 final class ShopWriters {
     /** As often as the official clients try. */
     private static final int ATTEMPTS = 4;
@@ -38,8 +38,8 @@ final class ShopWriters {
     }
 
     /** As a stock client, which has no key, and resends whatever a status invites it to. */
-    void writeUnkeyed(Runnable done) {
-        send(drawActions(), null, ATTEMPTS, done);
+    void writeUnkeyed() {
+        send(drawActions(), null, ATTEMPTS, () -> {});
     }
 
     /** It resends the whole request until each write has an outcome, and now and then once more. */
@@ -74,7 +74,8 @@ final class ShopWriters {
         String body = bulk
                 ? actions.stream().map(Action::lines).collect(Collectors.joining())
                 : actions.getFirst().doc();
-        http.send(bulk ? "POST /_bulk" : actions.getFirst().route(), body, key, answer -> {
+        String timeout = random.nextBoolean() ? "" : "?timeout=" + (1 << random.nextInt(6, 11)) + "ms";
+        http.send((bulk ? "POST /_bulk" : actions.getFirst().route()) + timeout, body, key, answer -> {
             List<Action> again = new ArrayList<>();
             for (int place = 0; place < actions.size(); place++) {
                 Action action = actions.get(place);

@@ -132,6 +132,9 @@ public final class Simulation {
                         () -> live.hasReached(tails) && last.hasReached(tails));
         clients.history().checkComplete(tails);
         shop.ifPresent(closed -> closed.audit(clients.history()));
+        if (shop.isEmpty() && !nemesis.rotsDisks() && random.nextInt(4) == 0) {
+            nemesis.destroyALastCopy();
+        }
     }
 
     /** Green means that every copy exists. A segment that has only just ended may take a moment. */

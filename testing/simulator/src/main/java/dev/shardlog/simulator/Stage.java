@@ -53,9 +53,13 @@ final class Stage {
         }
     }
 
-    /** Undoes a fault after a random time. */
+    /** Undoes a fault after a random time. A few outlast every timeout. */
     void until(String what, Runnable undo) {
-        Duration period = Duration.ofMillis(random.nextInt(1 << random.nextInt(6, 13)));
+        until(what, random.nextInt(32) == 0 ? 1 << 14 : 1 << random.nextInt(6, 13), undo);
+    }
+
+    void until(String what, int mostMillis, Runnable undo) {
+        Duration period = Duration.ofMillis(random.nextInt(mostMillis));
         tell(what + " for " + period.toMillis() + " ms");
         active++;
         world.after(period, () -> {

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Damages the disks of all brokers, but leaves each block one sound copy on a broker whose disk is never lost. */
@@ -132,14 +134,32 @@ public final class Rot {
         return found;
     }
 
+    /** Flips a bit in each copy that a disk has of the block that covers an offset, whether or not another is left. */
+    public static void destroy(SimDisk disk, SegmentId segment, long offset) {
+        for (String file : disk.filesWithData()) {
+            blocksByEnd(disk.peek(file), Integer.MAX_VALUE).forEach((end, block) -> {
+                if (block.segment().equals(segment)
+                        && block.offset() <= offset
+                        && offset < block.offset() + block.span()) {
+                    disk.flipBit(file, end - 1);
+                }
+            });
+        }
+    }
+
     /** The sound blocks that overlap a part of a file. */
     private static Set<Key> blocksIn(byte[] bytes, int from, int to) {
-        Set<Key> found = new HashSet<>();
-        for (int at = 0; at < Math.min(to, bytes.length); ) {
+        return new HashSet<>(blocksByEnd(bytes, to).tailMap(from, false).values());
+    }
+
+    /** The sound blocks that begin below a place in a file, by where they end. */
+    private static NavigableMap<Integer, Key> blocksByEnd(byte[] bytes, int below) {
+        NavigableMap<Integer, Key> found = new TreeMap<>();
+        for (int at = 0; at < Math.min(below, bytes.length); ) {
             Block block = Block.parse(bytes, at, bytes.length);
             at += block == null ? 1 : block.size();
-            if (block != null && at > from) {
-                found.add(new Key(block.segment(), block.offset(), block.span()));
+            if (block != null) {
+                found.put(at, new Key(block.segment(), block.offset(), block.span()));
             }
         }
         return found;
