@@ -30,7 +30,8 @@ lies above the last one.
 
 The stride of 32 also bounds the uploads beyond the newest stored one, which was 128. A smaller stride would make recovery cheaper, and brownouts slower.
 
-One assumption is left: a key that was listed stays listed until it is deleted.
+One assumption was left: a key that was listed stays listed until it is deleted. [A reading](readings/bucket.md) showed that it can lose writes, and moved the
+watermark into the metadata in 72d3675. The figures and the table here are from before that.
 
 ## The checks can fail
 

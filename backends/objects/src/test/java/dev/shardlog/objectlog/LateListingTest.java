@@ -25,6 +25,13 @@ class LateListingTest {
         scene.bucket.setListingLag(lag, lag);
     }
 
+    private void leaveWideGap() {
+        TestAppender earlier = scene.open(2);
+        scene.write(MANY, earlier);
+        scene.registry.trim(earlier.segment());
+        scene.until("cleanup", scene::isClean);
+    }
+
     private void assertRecovers(long tail) {
         scene.services.kill("log-0");
         assertThat(scene.sealAndFindTail(appender)).isEqualTo(tail);
@@ -54,10 +61,7 @@ class LateListingTest {
 
     @Test
     void aTakeoverFindsObjectsBeyondAllThatCleanupHasDeleted() {
-        TestAppender earlier = scene.open(2);
-        scene.write(MANY, earlier);
-        scene.registry.trim(earlier.segment());
-        scene.until("cleanup", scene::isClean);
+        leaveWideGap();
         lag(FOR_GOOD);
         scene.write(2, appender);
         assertRecovers(2);
@@ -76,10 +80,7 @@ class LateListingTest {
 
     @Test
     void aSiteThatLagsHidesNoObjectBeyondAGapOfCleanup() {
-        TestAppender earlier = scene.open(2);
-        scene.write(MANY, earlier);
-        scene.registry.trim(earlier.segment());
-        scene.until("cleanup", scene::isClean);
+        leaveWideGap();
         scene.write(2, appender);
         scene.bucket.setLaggingSite(1, FOR_GOOD);
         assertRecovers(2);
@@ -114,10 +115,7 @@ class LateListingTest {
     void aSealerThatKnewAnOldWatermarkStartsAgain() {
         scene.pass(100);
         scene.registry.cutOff("log-1");
-        TestAppender earlier = scene.open(2);
-        scene.write(MANY, earlier);
-        scene.registry.trim(earlier.segment());
-        scene.until("cleanup", scene::isClean);
+        leaveWideGap();
         lag(FOR_GOOD);
         scene.write(2, appender);
         scene.bucket.refuse(call -> {
