@@ -166,7 +166,7 @@ public final class Effects {
             Outcome conflicted = conflict == null
                     ? null
                     : Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);
-            // As in OpenSearch, a whole document that does not fit is told so before it is told of a conflict.
+            // As in OpenSearch, a whole document is mapped first. Else a newer mapping could turn a conflict into a misfit.
             if (conflicted != null && !whole) {
                 return conflicted;
             }
@@ -190,9 +190,6 @@ public final class Effects {
             } catch (Failure refused) {
                 return rejected(refused);
             }
-            if (conflicted != null) {
-                return conflicted;
-            }
             if (asOf != Shortages.NONE && usable.growsBy(edit.missing())) {
                 return Outcome.refused(Outcome.Kind.REJECTED, Shortages.Kind.FIELDS.reason());
             }
@@ -200,7 +197,7 @@ public final class Effects {
                 unmapped = edit.checked();
                 return null;
             }
-            return put(mapping, turn, old, version, edit.source());
+            return conflicted != null ? conflicted : put(mapping, turn, old, version, edit.source());
         }
 
         private long versionBefore(String scope, Turn turn, @Nullable Document old) throws IOException {
@@ -268,12 +265,14 @@ public final class Effects {
                 if (mapping == null && ofIndexes.asOf(record.position()) != Shortages.NONE) {
                     continue;
                 }
-                byte[] json = record.position() == from && unmapped != null
-                        ? unmapped
-                        : ofFields.asOf(record.position()) == Shortages.NONE && isSureToCreate(scope, record, first)
-                                ? write.doc()
-                                : null;
-                Shortages.Kind kind = all.want(scope, mapping, json, record.rules());
+                Shortages.Kind kind;
+                if (record.position() == from && unmapped != null) {
+                    kind = all.want(scope, mapping, unmapped, record.rules(), Proposal.Place.FIRST);
+                } else {
+                    boolean mayGrow = write.op() != Op.DELETE && ofFields.asOf(record.position()) == Shortages.NONE;
+                    Proposal.Place place = isSureToBeMapped(scope, record, first) ? Proposal.Place.SURE : Proposal.Place.UNSURE;
+                    kind = all.want(scope, mapping, mayGrow ? write.doc() : null, record.rules(), place);
+                }
                 if (kind != null && record.position() == from) {
                     lacking.add(kind);
                 }
@@ -282,24 +281,16 @@ public final class Effects {
                     all.refuse(kind, notes.shard(), from, records.getLast().position() + 1));
         }
 
-        /** Whether only the mapping can keep a later write from storing its whole document. */
-        private boolean isSureToCreate(String scope, LogRecord record, boolean firstOfItsId) throws IOException {
+        /** Whether a later write gives a whole document, whatever those before it do. */
+        private boolean isSureToBeMapped(String scope, LogRecord record, boolean firstOfItsId) throws IOException {
             Turn turn;
             try {
                 turn = Turn.of(record);
             } catch (Failure malformed) {
                 return false;
             }
-            Conditions conditions = turn.conditions();
-            if (conditions == null
-                    || (conditions.check() == Conditions.Check.NONE
-                            && turn.write().op() == Op.UPSERT)) {
-                return turn.write().op() == Op.UPSERT;
-            }
-            Document old = documents.find(scope, turn.write().id());
-            return firstOfItsId
-                    && turn.givesWholeDocument(old)
-                    && conditions.conflict(old, versionBefore(scope, turn, old)) == null;
+            return turn.write().op() == Op.UPSERT
+                    || (firstOfItsId && turn.has(Conditions.OR_CREATE) && documents.find(scope, turn.write().id()) == null);
         }
     }
 

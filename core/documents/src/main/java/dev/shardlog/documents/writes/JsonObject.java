@@ -82,19 +82,21 @@ final class JsonObject {
 
     /** Whether a dotted name, here or in the patch, could make {@link #merge} give one value two keys. */
     boolean needsPaths(JsonObject patch) {
+        boolean firstObject = true;
         for (Map.Entry<String, Span> member : patch.members.entrySet()) {
             if (member.getKey().contains(".")) {
                 return true;
             }
             if (member.getValue().kind() == JsonToken.START_OBJECT) {
                 Span old = members.get(member.getKey());
-                if (members.keySet().stream().anyMatch(name -> name.contains("."))
+                if ((firstObject && members.keySet().stream().anyMatch(name -> name.contains(".")))
                         || (old != null
                                 && old.kind() == JsonToken.START_OBJECT
                                 && new JsonObject(value(old))
                                         .needsPaths(new JsonObject(patch.value(member.getValue()))))) {
                     return true;
                 }
+                firstObject = false;
             }
         }
         return false;

@@ -8,7 +8,9 @@ import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.mapping.Shortages;
 import dev.shardlog.runtime.Failure;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,21 @@ import org.jspecify.annotations.Nullable;
  * mapping that the command makes, so one that is going to be rejected decides no type.
  */
 final class Proposal {
+    /** Where a write stands among those of its shard that wait. */
+    enum Place {
+        /** It is its turn. */
+        FIRST,
+        /** It comes later, and is sure to need its fields. */
+        SURE,
+        /** Whether it needs them depends on the writes before it. */
+        UNSURE
+    }
+
     private final ClusterState state;
     private final Growth growth;
+
+    /** The indexes whose next field only a write's turn can show. No later write may choose a type before it. */
+    private final Set<String> undecided = new HashSet<>();
 
     Proposal(ClusterState state) {
         this.state = state;
@@ -30,7 +45,7 @@ final class Proposal {
      *
      * @return what the cluster has no room for, if anything
      */
-    Shortages.@Nullable Kind want(String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules) {
+    Shortages.@Nullable Kind want(String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules, Place place) {
         if (growth.isLarge()) {
             return null;
         }
@@ -41,7 +56,13 @@ final class Proposal {
             }
             index = growth.create(scope);
         }
-        Map<String, Field> missing = json == null ? Map.of() : missing(index.mapping(), json, rules);
+        Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope)) ? Map.of() : missing(index.mapping(), json, rules);
+        if (place == Place.UNSURE) {
+            if (index.mapping().growsBy(missing)) {
+                undecided.add(scope);
+            }
+            return null;
+        }
         if (index.mapping().growsBy(missing) && growth.after().lacks(Shortages.Kind.FIELDS)) {
             return ifLacking(Shortages.Kind.FIELDS);
         }

@@ -77,13 +77,41 @@ class EffectsTest {
                 List.of(
                         write(Op.UPSERT, "a", "{'n':1,'sizes':[8,'XL']}"),
                         write(Op.UPSERT, "b", "{'first':1,'n':'many'}"),
-                        with(Conditions.Check.ABSENT, 0, write(Op.UPSERT, "a", "{'second':1}")),
+                        with(Conditions.Check.SEQ_NO, 0, write(Op.SET, "a", "{'second':1}")),
                         write(Op.UPSERT, "c", "{'third':[1,{'x':1}]}"),
                         write(Op.UPSERT, "d", "{'fourth':1e999}"),
                         write(Op.SET, "a", "{'fifth':'" + "x".repeat((1 << 20) - 20) + "'}")));
 
         assertThat(outcomes).map(Outcome::isRefusal).containsExactly(false, true, true, true, true, true);
         assertThat(shard.mapping().fields()).isEqualTo(Map.of("n", Field.DYNAMIC_LONG, "sizes", Field.DYNAMIC_TEXT));
+    }
+
+    @Test
+    void aDocumentThatConflictsHasOneOutcomeWhateverFieldsComeLater() throws IOException {
+        List<Outcome> outcomes = shard.apply(
+                LogRecord.LATEST_RULES,
+                List.of(
+                        write(Op.UPSERT, "a", "{}"),
+                        with(Conditions.Check.ABSENT, 0, write(Op.UPSERT, "a", "{'size':'XL'}"))));
+        shard.apply(write(Op.UPSERT, "b", "{'size':8}"));
+        OneShard late = new OneShard();
+        late.state = shard.state;
+
+        assertThat(outcomes.get(1).kind()).isEqualTo(Outcome.Kind.CONFLICT);
+        assertThat(late.applyPage(shard.log).get(1).kind()).isEqualTo(Outcome.Kind.CONFLICT);
+    }
+
+    @Test
+    void aLaterWriteOfThePageChoosesNoTypeBeforeAnEarlierOne() throws IOException {
+        List<Outcome> outcomes = shard.apply(
+                LogRecord.LATEST_RULES,
+                List.of(
+                        write(Op.UPSERT, "a", "{'n':1}"),
+                        write(Op.SET, "a", "{'size':'XL'}"),
+                        write(Op.UPSERT, "b", "{'size':8}")));
+
+        assertThat(outcomes).containsOnly(Outcome.ACCEPTED);
+        assertThat(shard.mapping().fields()).containsEntry("size", Field.DYNAMIC_TEXT);
     }
 
     @Test
