@@ -40,7 +40,7 @@ class SharedSearchTest {
             "'aggs':{'b':{'terms':{'field':'brand','missing':'b1'}},'p':{'stats':{'field':'price'}}}",
             "'aggs':{'b':{'terms':{'field':'brand'},'aggs':{'p':{'avg':{'field':'price'}}}}}");
 
-    private final Rig rig = new Rig(1, 4, 2).startAll();
+    private final Rig rig = new Rig(1, 4, 2);
     private final RandomGenerator random = rig.world.random();
     private final List<Search> asked = new ArrayList<>();
 
@@ -92,10 +92,11 @@ class SharedSearchTest {
     }
 
     private void fillSegments() {
-        rig.create("shop", "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"double\"}}");
-        // A round makes one or two segments in each partition, and ten would be merged.
-        for (int refresh = 0; refresh < 4; refresh++) {
-            for (int write = 0; write < 1500; write++) {
+        // Only the refreshes below make segments. Lucene merges a partition's first nine, and three follow.
+        rig.tuning = new IndexerTuning(Duration.ofMinutes(1), 1 << 20, 20_000, 2, 4096);
+        rig.startAll().create("shop", "{\"brand\":{\"type\":\"keyword\"},\"price\":{\"type\":\"double\"}}");
+        for (int refresh = 0; refresh < 12; refresh++) {
+            for (int write = 0; write < 625; write++) {
                 String brand = random.nextInt(9) == 0 ? "null" : "\"b" + random.nextInt(20) + "\"";
                 rig.append(Write.upsert(
                         "shop",
