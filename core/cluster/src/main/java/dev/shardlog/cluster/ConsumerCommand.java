@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,7 +30,7 @@ public sealed interface ConsumerCommand extends Command {
         }
     }
 
-    /** A consumer no longer needs anything below these positions. They never move back. */
+    /** A consumer no longer needs anything below these positions. This never moves one back. */
     @WireName("Pass")
     record Pass(
             String name,
@@ -47,6 +48,21 @@ public sealed interface ConsumerCommand extends Command {
             NavigableMap<Integer, Long> passed = new TreeMap<>(consumer.positions());
             passed.replaceAll((shard, position) -> Math.max(position, positions.getOrDefault(shard, 0L)));
             draft.consumers().put(name, new Subscription(generation, consumer.indexer(), passed, token));
+        }
+    }
+
+    /** An indexer needs again all that the log still has of these shards. */
+    @WireName("Rewind")
+    record Rewind(String name, List<Integer> shards) implements ConsumerCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            Subscription indexer = registered(draft, name, 0);
+            NavigableMap<Integer, Long> needed = new TreeMap<>(indexer.positions());
+            shards.forEach(shard -> needed.computeIfPresent(
+                    shard,
+                    (same, passed) ->
+                            Math.min(passed, draft.before.shard(shard).chain().head())));
+            draft.consumers().put(name, new Subscription(0, indexer.indexer(), needed, indexer.owner()));
         }
     }
 

@@ -19,7 +19,8 @@ class RejectionCountTest {
             cluster.conditions.put("broker-2", new Condition("", Map.of(RejectionMessages.FIGURE, 4L)));
         });
 
-        assertThat(served.get("/_cluster/status").json().get("rejected_writes").longValue()).isEqualTo(7);
+        assertThat(served.get("/_cluster/status").json().get("rejected_writes").longValue())
+                .isEqualTo(7);
         assertThat(served.get("/metrics").text().lines()).contains("shardlog_rejected_writes 7.0");
     }
 }

@@ -68,6 +68,7 @@ final class Applier implements Documents {
     private final long[] positions;
     private final List<Notes> notes;
     private final DocumentCounts counts;
+    private final BatchWidth width;
     private Map<String, RefreshBatch.Change> changed = new LinkedHashMap<>();
     private Map<String, RefreshBatch.Change> indexing = Map.of();
     private List<RefreshBatch.Purge> purges = new ArrayList<>();
@@ -89,6 +90,7 @@ final class Applier implements Documents {
         this.store = store;
         this.mappings = mappings;
         this.maxChangedBytes = maxChangedBytes;
+        this.width = new BatchWidth(store.mostFieldsInMerge());
         this.positions = store.positions().clone();
         this.notes = IntStream.range(0, positions.length)
                 .mapToObj(slot -> new Notes(this, partition.shards().get(slot), positions[slot]))
@@ -107,7 +109,7 @@ final class Applier implements Documents {
         List<Integer> unreadable = new ArrayList<>();
         int failed = 0;
         for (Work work : works) {
-            if (changedBytes >= maxChangedBytes) {
+            if (usedBytes() >= maxChangedBytes) {
                 break;
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
@@ -122,7 +124,12 @@ final class Applier implements Documents {
             }
         }
         return new Progress(
-                positions.clone(), changedBytes, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+                positions.clone(), usedBytes(), waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+    }
+
+    /** A batch with too many fields counts as full. */
+    private long usedBytes() {
+        return width.isFull() ? Math.max(changedBytes, maxChangedBytes) : changedBytes;
     }
 
     private int apply(Effects.ShardEffects effects, Work work, boolean proposes, List<Outcome> outcomes)
@@ -136,7 +143,7 @@ final class Applier implements Documents {
             if (record.position() < positions[slot]) {
                 continue;
             }
-            if (record.position() >= work.stopAt() || changedBytes >= maxChangedBytes) {
+            if (record.position() >= work.stopAt() || usedBytes() >= maxChangedBytes) {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
@@ -166,6 +173,9 @@ final class Applier implements Documents {
         RefreshBatch.Change change =
                 new RefreshBatch.Change(shard, mapping, now, earlier != null ? earlier.replaces() : existed);
         changed.put(key, change);
+        if (now != null) {
+            width.add(mapping, now.source().length);
+        }
         counts.add(shard, mapping.index(), now != null, existed);
         changedBytes += change.bytes() - (earlier == null ? 0 : earlier.bytes());
     }
@@ -233,16 +243,22 @@ final class Applier implements Documents {
         changedBytes = 0;
         purging = purges;
         purges = new ArrayList<>();
-        return new RefreshBatch(indexing, purging, positions.clone());
+        return new RefreshBatch(indexing, purging, positions.clone(), width.take());
     }
 
     /** Moves to the view of Lucene that holds the frozen batch. The caller releases the view before. */
     IndexSearcher forgetIndexed() throws IOException {
+        IndexSearcher previous = renewView();
+        indexing = Map.of();
+        purging = List.of();
+        return previous;
+    }
+
+    /** Lets go of segments that have been merged. No batch may have been written since the last view. */
+    IndexSearcher renewView() throws IOException {
         IndexSearcher previous = view;
         view = store.acquire();
         lookup = store.lookupIn(view);
-        indexing = Map.of();
-        purging = List.of();
         return previous;
     }
 

@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Subscription;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
@@ -154,6 +155,10 @@ final class HostedPartition {
         if (shortage != null) {
             problems.add("cannot store partition " + partition.id() + ": " + shortage);
         }
+        if (replica != null && replica.lacksMemory()) {
+            problems.add("partition " + partition.id()
+                    + " waits for memory: the indexes have too many fields for this heap");
+        }
         if (replica != null
                 && partition.replicas().size() > 1
                 && !replica.store().lineage().equals(IndexStore.FROM_LOG)
@@ -210,6 +215,25 @@ final class HostedPartition {
 
     long failedWrites() {
         return replica == null ? 0 : replica.failedWrites();
+    }
+
+    /**
+     * The shards whose log this node has let go of, and needs again or soon may: the snapshot is damaged, or the replica
+     * has started over from further back.
+     */
+    List<Integer> neededAgain(ClusterState state, Subscription passed) {
+        Snapshot snapshot = Snapshot.of(state, partition);
+        boolean damaged = snapshot != null && snapshot.damaged();
+        List<Integer> needed = new ArrayList<>();
+        for (int slot = 0; slot < partition.shards().size(); slot++) {
+            int shard = partition.shards().get(slot);
+            long position = passed.positions().getOrDefault(shard, 0L);
+            if (position > state.shard(shard).chain().head()
+                    && (damaged || (replica != null && replica.committed()[slot] < position))) {
+                needed.add(shard);
+            }
+        }
+        return needed;
     }
 
     /** By shard, the positions that both the local files and a sound snapshot in this state cover. */

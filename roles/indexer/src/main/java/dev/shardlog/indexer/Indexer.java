@@ -65,6 +65,7 @@ public final class Indexer {
                 bucket,
                 folders,
                 new PageCache(tuning.cacheBytes()),
+                new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
                 loop.worker("chores"));
@@ -129,6 +130,7 @@ public final class Indexer {
                 holdings.stream()
                         .mapToLong(holding -> holding.rejections(state))
                         .sum());
+        figures.put("segment_fields", around.fields().fieldsInSegments());
         // A replica that lags is not ready, but still answers when no other can.
         figures.put("serving", holdings.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);
         String waitingFor = holdings.stream()
@@ -199,11 +201,18 @@ public final class Indexer {
                         Outcome.encode(parts.stream().flatMap(List::stream).toList())));
     }
 
-    /** Tells cleanup what this node will never need again, even if it loses its disk. */
+    /** Tells cleanup what this node does not need, even if it loses its disk. */
     private void pass() {
         ClusterState state = around.metadata().state();
         Subscription known = state.consumers().get(around.name());
         if (passing || known == null) {
+            return;
+        }
+        List<Integer> needed = holdings.stream()
+                .flatMap(holding -> holding.neededAgain(state, known).stream())
+                .toList();
+        if (!needed.isEmpty()) {
+            tellCleanup(new ConsumerCommand.Rewind(around.name(), needed));
             return;
         }
         Map<Integer, Long> covered = new TreeMap<>();
@@ -211,12 +220,13 @@ public final class Indexer {
         covered.entrySet()
                 .removeIf(shard -> shard.getValue() <= known.positions().getOrDefault(shard.getKey(), 0L));
         if (!covered.isEmpty()) {
-            passing = true;
-            around.loop()
-                    .detach(around.metadata()
-                            .commit(new ConsumerCommand.Pass(around.name(), 0, covered))
-                            .whenComplete((next, error) -> passing = false));
+            tellCleanup(new ConsumerCommand.Pass(around.name(), 0, covered));
         }
+    }
+
+    private void tellCleanup(ConsumerCommand command) {
+        passing = true;
+        around.loop().detach(around.metadata().commit(command).whenComplete((next, error) -> passing = false));
     }
 
     private HostedPartition holding(int shard) {

@@ -20,6 +20,7 @@ record IndexerContext(
         Bucket bucket,
         IndexFolders folders,
         PageCache pages,
+        FieldMemory fields,
         IndexerTuning tuning,
         Mappings mappings,
         Worker chores) {}

@@ -12,12 +12,19 @@ import java.time.Duration;
  * @param cacheBytes the budget for checked pages of Lucene's files
  * @param packBytes the size of a snapshot's objects
  * @param searchBytes the budget for all the searches that are queued or running
+ * @param fieldBytes the {@link FieldMemory}. It is the most that the heap could bear, and ordinary indexes use little of it
  */
 public record IndexerTuning(
-        Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes, long searchBytes) {
+        Duration refreshPeriod,
+        long bufferBytes,
+        long cacheBytes,
+        int searchLanes,
+        int packBytes,
+        long searchBytes,
+        long fieldBytes) {
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
-        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20);
+        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30);
     }
 
     /** @param aimBytes the size that the collector tries to keep the heap under */
@@ -28,6 +35,7 @@ public record IndexerTuning(
                 aimBytes / 4,
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20,
-                SearchMemory.shareOf(heapBytes));
+                SearchMemory.shareOf(heapBytes),
+                heapBytes * 7 / 10);
     }
 }

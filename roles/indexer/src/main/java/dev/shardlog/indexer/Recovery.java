@@ -263,7 +263,12 @@ final class Recovery {
         IndexStore store = null;
         try {
             store = new IndexStore(
-                    files, state.settings().id(), partition, around.folders().newMergeScheduler(), bufferBytes);
+                    files,
+                    state.settings().id(),
+                    partition,
+                    around.folders().newMergeScheduler(),
+                    bufferBytes,
+                    around.fields().mostFieldsInMerge());
             return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes), passedOver);
         } catch (IOException | RuntimeException trouble) {
             // An open writer would keep its lock, and every later attempt would fail on that.

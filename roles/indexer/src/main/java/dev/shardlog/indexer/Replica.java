@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.RefreshBatch;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.lucene.search.IndexSearcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
+    private static final Duration ROOM_RETRY = Duration.ofMillis(200);
+    private static final int REFUSALS_TO_REPORT = 50;
     private static final int MAX_QUEUED_GETS = 4096;
     private static final int FORGOTTEN_FIELDS = 30_000;
 
@@ -47,6 +51,7 @@ final class Replica {
     private final Lanes lanes;
     private final IndexStore store;
     private final FileGuard guard;
+    private final FieldMemory.Share fields;
     private final Applier applier;
     private final long bufferBytes;
     private final int mostForgottenFields;
@@ -85,6 +90,7 @@ final class Replica {
         this.lanes = lanes;
         this.store = store;
         this.applier = applier;
+        this.fields = around.fields().shareOf(store);
         this.bufferBytes = bufferBytes;
         // By chance, so that a partition's replicas seldom close at the same time.
         this.mostForgottenFields = FORGOTTEN_FIELDS + loop.random().nextInt(3 * FORGOTTEN_FIELDS);
@@ -118,6 +124,10 @@ final class Replica {
     void tick() {
         lag.update(searchable);
         waiters.check(closed);
+        if (!closed && !refreshing && around.fields().isShort()) {
+            refreshing = true;
+            step(lanes.index(), done(store::compact), started -> moveView(applier::renewView, this::endRefresh));
+        }
     }
 
     private void apply() {
@@ -190,17 +200,43 @@ final class Replica {
         step(lanes.apply(), applier::freeze, batch -> {
             changedBytes = 0;
             applySoon.request();
-            step(lanes.index(), done(() -> store.write(batch)), written -> {
-                searchable = batch.positions();
-                tick();
-                step(lanes.apply(), applier::forgetIndexed, previous -> {
-                    // This closes and deletes files, which gets should not wait for.
-                    loop.detach(run(lanes.index(), done(() -> IndexStore.release(previous))));
-                    refreshing = false;
-                    refresh();
-                });
-            });
+            index(batch);
         });
+    }
+
+    private void index(RefreshBatch batch) {
+        if (closed) {
+            return;
+        }
+        if (!fields.reserve(batch.fields())) {
+            Runnable later = () -> loop.schedule(ROOM_RETRY, () -> index(batch));
+            step(lanes.index(), done(store::compact), started -> moveView(applier::renewView, later));
+            return;
+        }
+        step(lanes.index(), done(() -> store.write(batch)), written -> {
+            fields.release();
+            searchable = batch.positions();
+            tick();
+            moveView(applier::forgetIndexed, this::endRefresh);
+        });
+    }
+
+    private void moveView(Callable<IndexSearcher> move, Runnable next) {
+        step(lanes.apply(), move, previous -> {
+            // This closes and deletes files, which gets should not wait for.
+            loop.detach(run(lanes.index(), done(() -> IndexStore.release(previous))));
+            next.run();
+        });
+    }
+
+    private void endRefresh() {
+        refreshing = false;
+        refresh();
+    }
+
+    /** Whether a batch has long found no room for its fields. */
+    boolean lacksMemory() {
+        return fields.refusals() >= REFUSALS_TO_REPORT;
     }
 
     CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
@@ -287,9 +323,9 @@ final class Replica {
     /** Makes what is searchable the state that a restart begins from. */
     CompletableFuture<long[]> commit() {
         return run(lanes.index(), store::commit).thenApply(positions -> {
-            loop.detach(run(lanes.index(), store::forgottenFields).thenAccept(fields -> {
-                if (fields > mostForgottenFields) {
-                    end("to free the memory of " + fields + " fields of deleted indexes", false);
+            loop.detach(run(lanes.index(), store::forgottenFields).thenAccept(forgotten -> {
+                if (forgotten > mostForgottenFields) {
+                    end("to free the memory of " + forgotten + " fields of deleted indexes", false);
                 }
             }));
             committed = positions;
@@ -331,6 +367,7 @@ final class Replica {
     /** Completes when nothing uses the folder any more. */
     CompletableFuture<Done> close() {
         closed = true;
+        fields.close();
         feeds.close();
         waiters.check(true);
         return run(lanes.apply(), done(applier::close))

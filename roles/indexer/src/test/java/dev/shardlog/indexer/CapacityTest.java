@@ -131,7 +131,7 @@ class CapacityTest {
                 Write.upsert("b", "refused", "{}"));
         for (int restartAt = 0; restartAt < writes.size(); restartAt++) {
             CheckedFolder folder = new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20));
-            IndexStore store = new IndexStore(folder, "test", partition, new SerialMergeScheduler(), 1 << 20);
+            IndexStore store = new IndexStore(folder, "test", partition, new SerialMergeScheduler(), 1 << 20, 1 << 20);
             Applier applier = new Applier(partition, store, mappings, 1 << 20, 2);
             for (int position = 0; position < writes.size(); position++) {
                 if (position == restartAt) {

@@ -122,6 +122,26 @@ class RecoveryTest {
         assertSnapshotAloneSuffices(rig);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cleanupWaitsAgainWhileOnlyTheLogCanRebuildTheReplica(boolean damaged) {
+        Rig rig = filled(1);
+        rig.keepsWholeLog = true;
+        assertThat(rig.state.needed(0)).isEqualTo(200);
+        if (damaged) {
+            rig.bucket.objects().remove(oldestPack(rig));
+            rig.cutFromLog.add(FIRST);
+        }
+        SimBucket.Rule outage = rig.bucket.refuse(call -> !damaged);
+        rig.restart(FIRST, new MemoryFolders());
+        rig.world.runUntil(Duration.ofMinutes(1), "cleanup to wait", () -> rig.state.needed(0) == 0);
+
+        outage.lift();
+        rig.cutFromLog.clear();
+        assertMended(rig);
+        rig.awaitCleanup();
+    }
+
     @Test
     void theLogServesWhenBothReplicasAreEmptyOrTheStoreIsDown() {
         Rig rig = filled(2);

@@ -56,6 +56,7 @@ final class Rig {
     final Map<String, SimNode> nodes = new TreeMap<>();
     final Map<String, MemoryFolders> disks = new TreeMap<>();
     final Map<String, Indexer> indexers = new TreeMap<>();
+    private final Map<Integer, Long> cleanedUp = new TreeMap<>();
     final Model model = new Model();
     final SearchClient client;
     final IndexClient indexes;
@@ -144,6 +145,9 @@ final class Rig {
 
     ClusterState commit(Command command) {
         try {
+            for (int shard = 0; shard < log.size(); shard++) {
+                cleanedUp.merge(shard, state.needed(shard), Math::max);
+            }
             state = state.apply(command);
             return state;
         } catch (Failure refused) {
@@ -254,7 +258,7 @@ final class Rig {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
                 return reach().thenApply(woken -> {
-                    if (from < state.needed(shard) && !keepsWholeLog) {
+                    if (from < Math.max(state.needed(shard), cleanedUp.getOrDefault(shard, 0L)) && !keepsWholeLog) {
                         goneReads++;
                         throw new Failure(Failure.Kind.GONE, "cleaned up");
                     }

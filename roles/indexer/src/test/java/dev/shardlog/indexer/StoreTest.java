@@ -41,11 +41,13 @@ class StoreTest {
                 "test",
                 Partition.all(new Rig(1, 1, 1).state).getFirst(),
                 new SerialMergeScheduler(),
+                1 << 20,
                 1 << 20);
         RefreshBatch.Change change = new RefreshBatch.Change(
                 0, new Mapping("shop", 0, Map.of()), new Document("lamp", 1, 0, "{}".getBytes(UTF_8)), false);
         failing.set(true);
-        assertThatThrownBy(() -> store.write(new RefreshBatch(Map.of("shop/lamp", change), List.of(), new long[] {1})))
+        assertThatThrownBy(
+                        () -> store.write(new RefreshBatch(Map.of("shop/lamp", change), List.of(), new long[] {1}, 0)))
                 .hasMessageContaining("one read fails");
         assertThatThrownBy(store::commit).isInstanceOf(IOException.class);
         store.close();

@@ -166,7 +166,8 @@ public final class Effects {
             Outcome conflicted = conflict == null
                     ? null
                     : Outcome.refused(Outcome.Kind.CONFLICT, "[" + write.id() + "]: version conflict, " + conflict);
-            // As in OpenSearch, a whole document is mapped first. Else a newer mapping could turn a conflict into a misfit.
+            // As in OpenSearch, a whole document is mapped first. Else a newer mapping could turn a conflict into a
+            // misfit.
             if (conflicted != null && !whole) {
                 return conflicted;
             }
@@ -270,7 +271,8 @@ public final class Effects {
                     kind = all.want(scope, mapping, unmapped, record.rules(), Proposal.Place.FIRST);
                 } else {
                     boolean mayGrow = write.op() != Op.DELETE && ofFields.asOf(record.position()) == Shortages.NONE;
-                    Proposal.Place place = isSureToBeMapped(scope, record, first) ? Proposal.Place.SURE : Proposal.Place.UNSURE;
+                    Proposal.Place place =
+                            isSureToBeMapped(scope, record, first) ? Proposal.Place.SURE : Proposal.Place.UNSURE;
                     kind = all.want(scope, mapping, mayGrow ? write.doc() : null, record.rules(), place);
                 }
                 if (kind != null && record.position() == from) {
@@ -290,7 +292,9 @@ public final class Effects {
                 return false;
             }
             return turn.write().op() == Op.UPSERT
-                    || (firstOfItsId && turn.has(Conditions.OR_CREATE) && documents.find(scope, turn.write().id()) == null);
+                    || (firstOfItsId
+                            && turn.has(Conditions.OR_CREATE)
+                            && documents.find(scope, turn.write().id()) == null);
         }
     }
 

@@ -45,7 +45,8 @@ final class Proposal {
      *
      * @return what the cluster has no room for, if anything
      */
-    Shortages.@Nullable Kind want(String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules, Place place) {
+    Shortages.@Nullable Kind want(
+            String scope, @Nullable Mapping mapping, byte @Nullable [] json, int rules, Place place) {
         if (growth.isLarge()) {
             return null;
         }
@@ -56,7 +57,9 @@ final class Proposal {
             }
             index = growth.create(scope);
         }
-        Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope)) ? Map.of() : missing(index.mapping(), json, rules);
+        Map<String, Field> missing = json == null || (place != Place.FIRST && undecided.contains(scope))
+                ? Map.of()
+                : missing(index.mapping(), json, rules);
         if (place == Place.UNSURE) {
             if (index.mapping().growsBy(missing)) {
                 undecided.add(scope);

@@ -65,7 +65,13 @@ public final class IndexStore {
     private final IndexWriter writer;
     private final SearcherManager views;
     private final long bufferBytes;
+    private final long mostFieldsInMerge;
+    private final WideMerges wideMerges;
     private long[] positions;
+    private volatile long fieldsInSegments;
+
+    private volatile boolean compact;
+
     private volatile Tally tally;
 
     /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
@@ -73,8 +79,14 @@ public final class IndexStore {
 
     /** Opens the folder's only commit, or starts an index if the folder is empty. */
     public IndexStore(
-            CheckedFolder folder, String clusterId, Partition partition, MergeScheduler merges, long bufferBytes)
+            CheckedFolder folder,
+            String clusterId,
+            Partition partition,
+            MergeScheduler merges,
+            long bufferBytes,
+            long mostFieldsInMerge)
             throws IOException {
+        this.mostFieldsInMerge = mostFieldsInMerge;
         this.folder = folder;
         this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
         this.owner = ownerOf(clusterId, partition);
@@ -87,12 +99,13 @@ public final class IndexStore {
         // Updates empty most segments within seconds, so copying them early, or into compound files, is wasted.
         TieredMergePolicy policy = new TieredMergePolicy().setDeletesPctAllowed(45);
         policy.setNoCFSRatio(0);
+        this.wideMerges = new WideMerges(policy, mostFieldsInMerge);
         this.writer = new IndexWriter(
                 folder,
                 new IndexWriterConfig()
                         .setCodec(new QuickCodec())
                         .setIndexDeletionPolicy(pins)
-                        .setMergePolicy(LiveFields.keptBy(policy))
+                        .setMergePolicy(LiveFields.keptBy(wideMerges))
                         .setMergeScheduler(merges)
                         .setMergedSegmentWarmer(filters::of)
                         .setMaxFullFlushMergeWaitMillis(0)
@@ -112,9 +125,13 @@ public final class IndexStore {
     private final class Filtering extends SearcherFactory {
         @Override
         public IndexSearcher newSearcher(IndexReader reader, @Nullable IndexReader previous) throws IOException {
+            long fields = 0;
             for (LeafReaderContext leaf : reader.leaves()) {
                 filters.of(leaf.reader());
+                fields += leaf.reader().getFieldInfos().size();
             }
+            fieldsInSegments = fields;
+            compact = false;
             return super.newSearcher(reader, previous);
         }
     }
@@ -190,6 +207,49 @@ public final class IndexStore {
         }
     }
 
+    public long mostFieldsInMerge() {
+        return mostFieldsInMerge;
+    }
+
+    /** In the newest view, with each segment's counted apart. Any thread may call. */
+    public long fieldsInSegments() {
+        return fieldsInSegments;
+    }
+
+    /** Moves to a view with the merges that have ended, and starts a {@link Compaction} unless one is running. */
+    public void compact() throws IOException {
+        requireWholeBatches();
+        boolean merging =
+                writer.hasPendingMerges() || !writer.getMergingSegments().isEmpty();
+        views.maybeRefreshBlocking();
+        if (merging || compact) {
+            return;
+        }
+        IndexSearcher view = acquire();
+        try {
+            Compaction best = Compaction.best(view.getIndexReader(), mostFieldsInMerge);
+            if (best.segments().isEmpty()) {
+                compact = true;
+            } else {
+                wideMerges.request(best.segments());
+                writer.maybeMerge();
+            }
+        } finally {
+            release(view);
+        }
+    }
+
+    /** Whether {@link #compact} has found nothing to merge in the newest view. Any thread may call. */
+    public boolean isCompact() {
+        return compact;
+    }
+
+    private void requireWholeBatches() throws IOException {
+        if (torn) {
+            throw new IOException("the last batch was not written in full");
+        }
+    }
+
     /** Indexes a batch, and makes it searchable. */
     public void write(RefreshBatch batch) throws IOException {
         if (writer.getPendingNumDocs() + batch.changes().size() > IndexWriter.MAX_DOCS) {
@@ -226,9 +286,7 @@ public final class IndexStore {
 
     /** Returns the positions committed. */
     public long[] commit() throws IOException {
-        if (torn) {
-            throw new IOException("the last batch was not written in full");
-        }
+        requireWholeBatches();
         String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
         writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text, LINEAGE, lineage)).entrySet());
         writer.commit();

@@ -34,7 +34,7 @@ final class LiveFields extends FilterCodecReader {
                 policy,
                 merge -> merge.segments.isEmpty()
                         ? merge
-                        : new MergePolicy.OneMerge(WideMerges.narrowed(merge.segments)) {
+                        : new MergePolicy.OneMerge(merge.segments) {
                             @Override
                             public CodecReader wrapForMerge(CodecReader segment) throws IOException {
                                 return of(segment);
@@ -42,7 +42,7 @@ final class LiveFields extends FilterCodecReader {
                         });
     }
 
-    private static CodecReader of(CodecReader segment) throws IOException {
+    static CodecReader of(CodecReader segment) throws IOException {
         Set<String> scopes = new HashSet<>();
         Bits live = segment.getLiveDocs();
         TermsEnum all = Terms.getTerms(segment, Schema.INDEX).iterator();

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param changes by key
  * @param purges what to remove after those
  * @param positions how far each of the partition's shards had been applied
+ * @param fields about how many Lucene fields its documents have
  */
-public record RefreshBatch(Map<String, Change> changes, List<Purge> purges, long[] positions) {
+public record RefreshBatch(Map<String, Change> changes, List<Purge> purges, long[] positions, long fields) {
     /** What {@link Documents#purge} removes. */
     public record Purge(int shard, String scope, long beforeMicros) {
         public Query query() {

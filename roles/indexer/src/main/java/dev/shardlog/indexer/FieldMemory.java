@@ -1,0 +1,99 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.index.store.IndexStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. A batch is
+ * indexed only if its fields fit. While one does not, every replica {@linkplain IndexStore#compact compacts}. It lives on the loop.
+ */
+final class FieldMemory {
+    /** Measured with references of 8 bytes, as the indexer's collector has them. */
+    private static final long BYTES_IN_SEGMENT = 1_500;
+
+    private static final long BYTES_WHILE_WRITTEN = 3_000;
+
+    private final long mergeBytes;
+    private final long segmentBytes;
+    private final List<Share> shares = new ArrayList<>();
+
+    /** Some is kept for a merge, since only a merge makes room. */
+    FieldMemory(long bytes) {
+        this.mergeBytes = bytes * 3 / 10;
+        this.segmentBytes = bytes - mergeBytes;
+    }
+
+    /** Wide merges take turns, so each has all of this. */
+    long mostFieldsInMerge() {
+        return mergeBytes / BYTES_WHILE_WRITTEN;
+    }
+
+    /** Each segment's are counted apart. */
+    long fieldsInSegments() {
+        return shares.stream()
+                .mapToLong(share -> share.store.fieldsInSegments())
+                .sum();
+    }
+
+    /** Whether some batch waits. */
+    boolean isShort() {
+        return shares.stream().anyMatch(share -> share.refusals > 0);
+    }
+
+    /** While nothing is written or can be merged, a batch may borrow that room until it is a segment. */
+    private boolean fitsWithRoomOfMerges(long fields) {
+        return shares.stream().allMatch(share -> share.reservedBytes == 0 && share.store.isCompact())
+                && (fieldsInSegments() + fields) * BYTES_IN_SEGMENT <= segmentBytes;
+    }
+
+    Share shareOf(IndexStore store) {
+        Share share = new Share(store);
+        shares.add(share);
+        return share;
+    }
+
+    /** One replica's part. */
+    final class Share {
+        private final IndexStore store;
+        private long reservedBytes;
+        private long wantedBytes;
+        private int refusals;
+
+        private Share(IndexStore store) {
+            this.store = store;
+        }
+
+        /** Takes room for a batch until {@link #release}, if there is any. However wide, it fits a node that has few. */
+        boolean reserve(long fields) {
+            long bytes = fields * BYTES_WHILE_WRITTEN;
+            long taken = fieldsInSegments() * BYTES_IN_SEGMENT
+                    + shares.stream().mapToLong(share -> share.reservedBytes).sum();
+            // Only a much narrower batch overtakes one that has waited longer.
+            boolean inTurn =
+                    shares.stream().noneMatch(other -> other.refusals > refusals + 1 && other.wantedBytes <= 2 * bytes);
+            boolean fits = fields == 0
+                    || (inTurn
+                            && (taken <= segmentBytes / 4
+                                    || taken + bytes <= segmentBytes
+                                    || fitsWithRoomOfMerges(fields)));
+            wantedBytes = bytes;
+            reservedBytes = fits ? bytes : 0;
+            refusals = fits ? 0 : refusals + 1;
+            return fits;
+        }
+
+        void release() {
+            reservedBytes = 0;
+        }
+
+        /** How often the batch that waits has found no room. */
+        int refusals() {
+            return refusals;
+        }
+
+        void close() {
+            shares.remove(this);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.shardlog.indexer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Condition;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Lucene's heap grows with fields times segments, which an indexer keeps within its budget. */
+class FieldMemoryTest {
+    private static final String ALL = "{\"match_all\":{}}";
+
+    /** Has room for {@link #MOST_FIELDS} in segments, and for a merge of 600. */
+    private static final long LITTLE_BYTES = 6_000_000;
+
+    private static final long MOST_FIELDS = 2_800;
+
+    private long mostSeen;
+
+    @Test
+    void manyIndexesThatAreWrittenAtOnceAreCompactedToFit() {
+        Rig rig = start(2, LITTLE_BYTES);
+        for (int round = 0; round < 30; round++) {
+            rig.appendAll(writes(0, 5, "id-" + round, 50));
+            rig.refresh("t-0");
+            rig.world.runFor(Duration.ofMillis(300));
+            note(rig);
+        }
+        assertThat(mostSeen).isBetween(MOST_FIELDS / 2, MOST_FIELDS);
+        assertThat(rig.count("t-*", ALL)).isEqualTo(150);
+        assertThat(note(rig).problems()).isEmpty();
+    }
+
+    @Test
+    void fieldsThatCannotFitWaitForALargerHeapAndHealthSaysSo() {
+        Rig rig = start(1, LITTLE_BYTES);
+        for (int index = 0; index < 40; index++) {
+            rig.appendAll(writes(index, index + 1, "a", 50));
+            rig.world.runFor(Duration.ofSeconds(2));
+            note(rig);
+        }
+        assertThat(mostSeen).isBetween(MOST_FIELDS / 2, MOST_FIELDS);
+        assertThat(note(rig).problems()).singleElement().asString().contains("waits for memory");
+        assertThat(rig.document("t-39", "a")).isNotNull();
+
+        rig.tuning = tuning(10 * LITTLE_BYTES);
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+        assertThat(rig.count("t-*", ALL)).isEqualTo(40);
+        assertThat(note(rig).problems()).isEmpty();
+    }
+
+    @Test
+    void aBatchEndsWhenItHasManyFieldsHoweverFewBytes() {
+        Rig rig = start(1, 100_000_000);
+        rig.appendAll(writes(0, 100, "a", 300));
+        rig.world.runUntil(
+                Duration.ofMinutes(1), "a problem", () -> !note(rig).problems().isEmpty());
+        assertThat(mostSeen).isBetween(20_000L, 47_000L);
+    }
+
+    @Test
+    void aReplicaOpensItsFilesAgainToForgetTheFieldsOfDeletedIndexes() {
+        Rig rig = start(1, 1 << 30);
+        rig.appendAll(List.of(Write.upsert("kept", "a", "{}")));
+        boolean reopened = false;
+        for (int night = 0; night < 14 && !reopened; night++) {
+            rig.appendAll(writes(0, 1, "a", 5_000));
+            rig.refresh("t-0");
+            rig.await(rig.indexes.delete("t-0", false));
+            for (int tick = 0; tick < 30; tick++) {
+                rig.world.runFor(Duration.ofMillis(200));
+                reopened |= note(rig).toString().contains("fields of deleted indexes");
+            }
+        }
+        assertThat(reopened).isTrue();
+        rig.awaitReady();
+        assertThat(rig.count("kept", ALL)).isEqualTo(1);
+    }
+
+    private Condition note(Rig rig) {
+        Condition condition = rig.conditions.get("indexer-1");
+        mostSeen = Math.max(mostSeen, condition.figures().get("segment_fields"));
+        return condition;
+    }
+
+    private static Rig start(int shards, long fieldBytes) {
+        Rig rig = new Rig(1, shards, 1);
+        rig.tuning = tuning(fieldBytes);
+        return rig.startAll();
+    }
+
+    private static IndexerTuning tuning(long fieldBytes) {
+        return new IndexerTuning(Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, fieldBytes);
+    }
+
+    /** Each string is two Lucene fields. */
+    private static List<Write> writes(int fromIndex, int toIndex, String id, int strings) {
+        String document = IntStream.range(0, strings)
+                .mapToObj(n -> "\"f" + n + "\":\"oak\"")
+                .collect(Collectors.joining(",", "{", "}"));
+        return IntStream.range(fromIndex, toIndex)
+                .mapToObj(n -> Write.upsert("t-" + n, id, document))
+                .toList();
+    }
+}
