@@ -340,7 +340,7 @@ class AliasWritesTest {
     }
 
     @Test
-    void aLargeTableOfAliasesComesInPagesOfOneVersion() {
+    void aLargeTableOfAliasesComesInPages() {
         scene.change(pointing("old")
                 .andThen(change -> IntStream.range(0, Aliases.PAGE_ROWS)
                         .forEach(n -> change.addAlias("tenant-" + n, new Names.Target("old", null)))));

@@ -1,0 +1,29 @@
+package dev.shardlog.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AliasDownloadTest {
+    @Test
+    void pagesOfTwoVersionsAreNotJoined() {
+        World world = new World(1);
+        SimNode app = world.start("app");
+        SimNode writer = world.start("writer");
+        writer.network()
+                .serve(
+                        Aliases.Lookup.class,
+                        lookup -> completedFuture(
+                                lookup.from().isEmpty()
+                                        ? new Aliases.Page(new Aliases(2, Map.of()), "shop")
+                                        : new Aliases.Page(new Aliases(3, Map.of()), null)));
+
+        assertThatThrownBy(() -> world.await(new AliasDownload(app.network(), writer.address()).run()))
+                .hasMessageContaining("changed while");
+    }
+}
