@@ -59,9 +59,29 @@ class StockWritesTest {
                             .execute("load", "shop", rows.toString(), "--dir", dir.toString()))
                     .isNotZero();
             assertThat(printed.toString()).contains("line 2 is rejected: [n] needs a number", "1 of 2 rows");
+            assertLoadGoesByAnAliasesWriteIndex(manifest);
         } finally {
             cluster.down();
         }
+    }
+
+    private void assertLoadGoesByAnAliasesWriteIndex(ClusterFile manifest) throws Exception {
+        Path rows = Files.writeString(dir.resolve("prices.csv"), "id,price,added\n1,19.99,2026-01\n");
+        StringWriter printed = new StringWriter();
+        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {
+            HttpApi.await(api.call("PUT", "/archive", "{\"aliases\":{\"both\":{}}}"));
+            HttpApi.await(api.call("PUT", "/current", """
+                    {"mappings":{"properties":{"price":{"type":"long"}}},"aliases":{"both":{"is_write_index":true}}}"""));
+            assertThat(Shardlog.commandLine()
+                            .setErr(new PrintWriter(printed, true))
+                            .execute("load", "both", rows.toString(), "--dir", dir.toString()))
+                    .isNotZero();
+            assertThat(HttpApi.await(api.call("GET", "/current/_mapping", ""))
+                            .at("/current/mappings/properties/added/type")
+                            .asString())
+                    .isEqualTo("text");
+        }
+        assertThat(printed.toString()).contains("maps 'price' as long");
     }
 
     private static void assertResendsChangeNothing(ClusterFile manifest, JsonNode first) throws Exception {

@@ -7,6 +7,7 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,19 +21,32 @@ final class IndexMapping {
 
     private final HttpApi api;
     private final Duration patience;
+    private final String indexOrAlias;
     private final String path;
+
+    /** Differs from {@link #path} once the name is known to stand for several indexes. */
+    private String pathToExtend;
 
     IndexMapping(HttpApi api, String index, Duration patience) {
         this.patience = patience;
         this.api = api;
         this.path = "/" + HttpApi.escape(index);
+        this.indexOrAlias = index;
+        this.pathToExtend = path;
     }
 
-    /** Empty if there is no such index, if the name stands for several, or if the token may not read. */
+    /** Those of the index that takes the writes. Empty if there is none, or if the token may not read. */
     Map<String, Field> fields() {
         try {
-            JsonNode indexes = call("GET", path + "/_mapping", "");
-            return indexes.size() == 1 ? MappingJson.parse(indexes.iterator().next()) : Map.of();
+            JsonNode indexes = call("GET", path, "");
+            for (Map.Entry<String, JsonNode> index : indexes.properties()) {
+                JsonNode alias = index.getValue().path("aliases").path(indexOrAlias);
+                if (alias.path("is_write_index").asBoolean(indexes.size() == 1)) {
+                    pathToExtend = indexes.size() == 1 ? path : "/" + HttpApi.escape(index.getKey());
+                    return MappingJson.parse(Json.object().set("mappings", index.getValue().path("mappings")));
+                }
+            }
+            return Map.of();
         } catch (Failure refused) {
             if (refused.isTransient()) {
                 throw refused;
@@ -65,7 +79,7 @@ final class IndexMapping {
             }
         }
         return put(
-                path + "/_mapping",
+                pathToExtend + "/_mapping",
                 MappingJson.render(new Mapping("", 0, withParents)).toString());
     }
 

@@ -47,6 +47,7 @@ public final class Loader {
     private final DocumentFile file;
     private final Listener listener;
     private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private final RepeatedIds ids = new RepeatedIds();
     private List<Write> batch = new ArrayList<>();
     private List<Long> lines = new ArrayList<>();
     private int batchBytes;
@@ -80,6 +81,7 @@ public final class Loader {
                     rejected(line, refused.getMessage());
                     return;
                 }
+                ids.observe(id, line);
                 lines.add(line);
                 add(write);
             }
@@ -99,6 +101,7 @@ public final class Loader {
         while (!inFlight.isEmpty()) {
             awaitOldest();
         }
+        ids.note().ifPresent(listener::note);
         if (unchecked > 0) {
             listener.note(unchecked + " documents are durable, but no indexer has said whether they fit the mapping");
         }

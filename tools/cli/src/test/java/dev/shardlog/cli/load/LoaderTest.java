@@ -32,6 +32,7 @@ class LoaderTest {
     Path folder;
 
     private final List<String> rejections = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
 
     private Loader loader(Stream<String> lines, Function<List<Write>, CompletableFuture<Rejections>> append)
             throws IOException {
@@ -43,7 +44,9 @@ class LoaderTest {
             }
 
             @Override
-            public void note(String text) {}
+            public void note(String text) {
+ notes.add(text);
+}
 
             @Override
             public void progress(Loader.Progress progress) {}
@@ -64,6 +67,14 @@ class LoaderTest {
 
         assertThat(rejections).endsWith("4: it does not fit");
         assertThat(done).isEqualTo(new Loader.Progress(1, 2, 1));
+    }
+
+    @Test
+    void saysThatRowsReplacedOthers() throws IOException {
+        loader(Stream.of("{\"id\":7}", "{\"id\":8}", "{\"id\":7}"), writes -> completedFuture(Rejections.NONE))
+                .run();
+
+        assertThat(notes).singleElement().asString().contains("at least 1 of", "line 3 has the id of line 1, '7'");
     }
 
     @Test
