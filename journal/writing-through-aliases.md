@@ -35,4 +35,4 @@ refusal, and without the question for last entries. They also failed in one run 
 indexes. A gateway could remember the answer for each producer; that is not built. Any swap or deletion makes every Java producer resend once.
 
 **What is left.** When a swap deletes the old index, a Java producer's writes that move on can be passed by its later writes to other names. A first write to a
-name that races with the creation of an alias of that name can still be rejected, on record. The table of aliases travels as one message.
+name that races with the creation of an alias of that name can still be rejected, on record. The table of aliases travels as one message. [A later reading](readings/aliases.md) took these up.

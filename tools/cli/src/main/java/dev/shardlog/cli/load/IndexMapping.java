@@ -43,7 +43,8 @@ final class IndexMapping {
                 JsonNode alias = index.getValue().path("aliases").path(indexOrAlias);
                 if (alias.path("is_write_index").asBoolean(indexes.size() == 1)) {
                     pathToExtend = indexes.size() == 1 ? path : "/" + HttpApi.escape(index.getKey());
-                    return MappingJson.parse(Json.object().set("mappings", index.getValue().path("mappings")));
+                    return MappingJson.parse(
+                            Json.object().set("mappings", index.getValue().path("mappings")));
                 }
             }
             return Map.of();

@@ -45,8 +45,8 @@ class LoaderTest {
 
             @Override
             public void note(String text) {
- notes.add(text);
-}
+                notes.add(text);
+            }
 
             @Override
             public void progress(Loader.Progress progress) {}
