@@ -14,6 +14,9 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
 | [Draining](drain.md) | A copy gets a segment id of its own, and metadata members change by restarting together |
+| [Removing nodes](removals.md) | A broker leaves only when no segment names it |
+| [Bounding the producer table](producer-table.md) | Ranges of dates stand for the producers that a shard has forgotten |
+| [One time for the cluster](cluster-time.md) | Each node takes the median of five clocks |
 
 ## Brokers
 
@@ -24,6 +27,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Dealing shards to brokers](broker-placement.md) | Shards are lined up by owner, and the line is cut evenly |
 | [The highest rate](highest-rate.md) | The bytes in rotation bound one machine, so large segments roll sooner |
 | [Thirty terabytes](thirty-terabytes.md) | Packed chains and merged files keep a long history cheap |
+| [Damage on a broker](broker-damage.md) | Receipts tell what it has lost from what it never had |
 
 ## Object storage
 
@@ -32,6 +36,10 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
 | [Second copies](object-hedging.md) | Every object is put twice at once, and batches ride in the next object too while bandwidth allows |
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
+| [Damage in the bundled store](store-damage.md) | An inventory lists every object, so a missing file is no delete |
+| [Knowing the bucket](bucket-label.md) | A label in the bucket is recorded once in the metadata |
+| [Late listings](late-listings.md) | Recovery asks for unlisted objects, from a watermark on |
+| [Damaged objects](object-damage.md) | Only the segments whose tail one may hide wait |
 
 ## Nodes and their messages
 
@@ -40,6 +48,11 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
 | [The metadata feed](metadata-feed.md) | Nodes relay it in a tree |
+| [The leader decides](leader-decides.md) | The log holds the rows that a command changed, with a checksum |
+| [Commands act at most once](client-sessions.md) | Client sessions, with a horizon in place of a clock |
+| [The metadata's file](metadata-file.md) | Two marks tell damage from a torn write, and the list of members is stored |
+| [Slow disks](slow-disks.md) | One monitor names them, for every role |
+| [Slow HTTP clients](slow-clients.md) | Answers to reads have a bound of their own, and a stalled client loses its room |
 | [The baseline](baseline.md) | The commit that later ones are measured against |
 | [Collectors, transport and stalls](memory-and-stalls.md) | Reserved heaps, G1 for the log's roles, and epoll |
 | [Large messages](large-messages.md) | Large arrays travel beside their CBOR, so overload does not feed on itself |
@@ -58,6 +71,15 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Outcomes and keys](write-outcomes.md) | The gateway asks a replica what a write did, and a key is claimed in the log |
 | [Cold indexers](cold-indexers.md) | The first queries waited for the compiler, so a node warms up against a private cluster |
 | [Deleting an index](index-deletion.md) | A drop record in every shard, so that the log alone decides |
+| [Writing through an alias](writing-through-aliases.md) | Senders resolve it by a versioned table, and writers fence older versions |
+| [Unknown outcomes](unknown-outcomes.md) | A write that may still land gets a 500, which no stock client resends |
+| [Keeping rejections](rejections.md) | Ranges of positions, committed and snapshotted with the index |
+| [Dynamic numbers](dynamic-numbers.md) | Each value goes into the one column that holds it exactly |
+| [Limits that come back](limits-that-come-back.md) | The metadata commits a stretch of positions, so replicas refuse alike |
+| [Tied hits](tied-hits.md) | A hash of the id orders them |
+| [The memory of searches](search-memory.md) | One pool for the node, counted while answers are built |
+| [Rebuilding a replica](rebuilding-replicas.md) | Each source is tried in turn |
+| [Ambiguous files](ambiguous-files.md) | `load` refuses by name where it would have to guess |
 
 ## Many machines
 
@@ -76,6 +98,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
+| [Second readings](readings) | Each protocol was read line by line by someone who had not written it |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 
 ## Bugs
