@@ -1,6 +1,7 @@
 package dev.shardlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
@@ -46,6 +47,7 @@ class BrokerChaosTest {
     void theSameHoldsWhileEveryDiskRotsAndBrokersLeave(long seed) {
         Run run = new Run(seed);
         Rot rot = new Rot(new Fleet(run.scene), run.unreliable, run.random);
+        run.rots = true;
         run.everyTick = () -> {
             switch (run.random.nextInt(200)) {
                 case 0 -> run.dismissForAWhile();
@@ -110,6 +112,7 @@ class BrokerChaosTest {
         final String unreliable;
 
         Runnable everyTick = () -> {};
+        boolean rots;
         SimDisk oldDisk;
         int segments;
 
@@ -139,11 +142,28 @@ class BrokerChaosTest {
             scene.brokers.names().forEach(name -> scene.brokers.disk(name).losePowerAfter(-1));
             reviveSometimes(1);
             scene.runMillis(20_000);
-            deposed.stream().filter(recovering::contains).forEach(this::explainWait);
+            if (rots) {
+                deposed.stream().filter(recovering::contains).forEach(this::explainWait);
+            } else if (!recovering.isEmpty()) {
+                replaceBadDisk();
+            }
             scene.await("every takeover", recovering::isEmpty);
             scene.runMillis(6000);
             scene.awaitGreen();
             return check();
+        }
+
+        /**
+         * With one bad disk a takeover waits in one case only: that disk has destroyed the only copy of a block, and
+         * another holder has restarted. An old disk there would look the same, and would mean that the block was confirmed.
+         * The runbook's remedy must then be enough.
+         */
+        private void replaceBadDisk() {
+            deposed.stream()
+                    .filter(recovering::contains)
+                    .forEach(writer -> assertThatThrownBy(() -> world.await(scene.loglet("S", writer.segment()).findTail()))
+                            .hasMessageContainingAll(unreliable + " had it, and has lost it to damage", "has restarted"));
+            scene.brokers.restart(unreliable, scene.brokers.emptyDisk());
         }
 
         /**

@@ -2,6 +2,7 @@ package dev.shardlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.StoredBlocks;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
@@ -167,12 +168,11 @@ final class Scene {
         byte[] wanted = Block.join(List.of(block));
         List<Place> places = new ArrayList<>();
         for (String name : brokers.disk(broker).list()) {
-            byte[] bytes = brokers.disk(broker).peek(name);
-            for (int at = 0; at + wanted.length <= bytes.length; at++) {
-                if (Arrays.equals(bytes, at, at + wanted.length, wanted, 0, wanted.length)) {
+            StoredBlocks.in(name, brokers.disk(broker).peek(name)).forEach((at, stored) -> {
+                if (Arrays.equals(Block.join(List.of(stored)), wanted)) {
                     places.add(new Place(name, at));
                 }
-            }
+            });
         }
         assertThat(places).isNotEmpty();
         return places;

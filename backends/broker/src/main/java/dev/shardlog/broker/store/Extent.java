@@ -28,6 +28,10 @@ final class Extent {
     private static final int SIZE_AT = 12;
 
     final long file;
+
+    /** The {@link BlockMask} of its blocks. */
+    final long mask;
+
     final SegmentId segment;
     final long from;
     long to;
@@ -42,8 +46,9 @@ final class Extent {
     /** The offsets that have failed their checksums. */
     Ranges damaged = Ranges.NONE;
 
-    Extent(long file, SegmentId segment, long from) {
+    Extent(long file, long mask, SegmentId segment, long from) {
         this.file = file;
+        this.mask = mask;
         this.segment = segment;
         this.from = from;
         this.to = from;
@@ -92,7 +97,7 @@ final class Extent {
 
     /** A copy that a worker may read while this one changes. */
     Extent snapshot() {
-        Extent copy = new Extent(file, segment, from);
+        Extent copy = new Extent(file, mask, segment, from);
         copy.to = to;
         copy.blockBytes = blockBytes;
         copy.runCount = runCount;

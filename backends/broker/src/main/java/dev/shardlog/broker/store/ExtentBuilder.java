@@ -17,10 +17,15 @@ final class ExtentBuilder {
         this.onNew = onNew;
     }
 
+    /** Adds a block that was written to this file under its present name. */
     void add(Block block, int position) {
+        add(block, position, file);
+    }
+
+    void add(Block block, int position, long mask) {
         Extent extent = latest.get(block.segment());
-        if (extent == null || extent.to != block.offset() || extent.runCount == Extent.MAX_RUNS) {
-            extent = new Extent(file, block.segment(), block.offset());
+        if (extent == null || extent.mask != mask || extent.to != block.offset() || extent.runCount == Extent.MAX_RUNS) {
+            extent = new Extent(file, mask, block.segment(), block.offset());
             latest.put(extent.segment, extent);
             onNew.accept(extent);
         }

@@ -3,9 +3,9 @@ package dev.shardlog.broker.store;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
-import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a data file. A frame is one group commit. It starts on a fresh page, so a torn write never touches what
@@ -16,8 +16,8 @@ import java.util.List;
  * | crc | file id | position | length | blocks ... | zeros to the end of the page
  * </pre>
  *
- * The CRC-32C covers the header; each block has its own. A file gets a new random id when it is recycled, so neither
- * a frame from its earlier life nor a user's payload can pass for a frame.
+ * The CRC-32C covers the header; each block has its own, and a {@link BlockMask}. A file gets a new random id when it
+ * is recycled, so nothing from its earlier life or in a user's payload can pass for a frame or a block.
  */
 final class FileFrames {
     static final int FIRST_AT = PageWriter.PAGE_BYTES;
@@ -26,6 +26,8 @@ final class FileFrames {
     private static final int FILE_AT = 4;
     private static final int POSITION_AT = 12;
     private static final int LENGTH_AT = 16;
+
+    record Header(long fileId, int length) {}
 
     private FileFrames() {}
 
@@ -40,33 +42,40 @@ final class FileFrames {
         out.start(file, position);
         out.put(header);
         for (byte[] part : parts) {
-            out.put(part);
+            BlockMask.put(out, part, id);
         }
         return out.finish();
     }
 
     /** The length of the blocks of the file's frame at a position, or -1 if no sound header of one lies there. */
     static int lengthAt(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
+        Header header = headerAt(in, file, position, limit);
+        return header != null && header.fileId() == id ? header.length() : -1;
+    }
+
+    /** The sound header that was written for this position, of whichever file; or null. */
+    static @Nullable Header headerAt(PageReader in, Disk.File file, int position, int limit) throws IOException {
         byte[] header = in.read(file, position, HEADER_BYTES, limit);
-        return Bytes.isIntact(header)
-                        && Bytes.getLong(header, FILE_AT) == id
-                        && Bytes.getInt(header, POSITION_AT) == position
-                ? Bytes.getInt(header, LENGTH_AT)
-                : -1;
+        return Bytes.isIntact(header) && Bytes.getInt(header, POSITION_AT) == position
+                ? new Header(Bytes.getLong(header, FILE_AT), Bytes.getInt(header, LENGTH_AT))
+                : null;
     }
 
     /** The position that follows the frame at a position, or -1 if any part of that frame is damaged. */
-    static int check(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
+    static int check(PageReader in, Disk.File file, long id, long mask, int position, int limit) throws IOException {
         int bodyAt = position + HEADER_BYTES;
         int length = lengthAt(in, file, id, position, limit);
         if (length < 0 || length > limit - bodyAt) {
             return -1;
         }
-        try {
-            Block.split(in.read(file, bodyAt, length, limit));
-            return PageWriter.roundUp(bodyAt + length);
-        } catch (Failure damaged) {
-            return -1;
+        byte[] body = in.read(file, bodyAt, length, limit);
+        for (int at = 0; at < length; ) {
+            Block block = BlockMask.parse(body, at, mask);
+            if (block == null) {
+                return -1;
+            }
+            at += block.size();
         }
+        return PageWriter.roundUp(bodyAt + length);
     }
 }

@@ -31,11 +31,15 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
     static final int MAX_FILE_BYTES = 2000 << 20;
 
     private static final int MAGIC = 0x534C424B; // "SLBK"
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    /** The same layout, with no {@link BlockMask}. Releases up to 0.2.0 wrote it. */
+    private static final int UNMASKED_VERSION = 1;
+
     private static final int HEADER_BYTES = 33;
     private static final int EXTENT_BYTES = 40;
 
-    record Header(long id, int framesEnd, int summaryAt, int extents, boolean grouped) {
+    record Header(long id, long mask, int framesEnd, int summaryAt, int extents, boolean grouped) {
         boolean isClosed() {
             return summaryAt != 0;
         }
@@ -53,11 +57,13 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
             return null;
         }
         int version = header.getInt();
-        if (version != VERSION) {
+        if (version != VERSION && version != UNMASKED_VERSION) {
             throw new IOException(
-                    DataFile.nameOf(id) + " has format " + version + ", and this release reads " + VERSION);
+                    DataFile.nameOf(id) + " has format " + version + ", and this release reads up to " + VERSION);
         }
-        return new Header(header.getLong(), header.getInt(), header.getInt(), header.getInt(), header.get() != 0);
+        long ownId = header.getLong();
+        long mask = version == VERSION ? ownId : BlockMask.NONE;
+        return new Header(ownId, mask, header.getInt(), header.getInt(), header.getInt(), header.get() != 0);
     }
 
     /** Returns null unless the file was closed and its header and summary are undamaged. */
@@ -78,7 +84,7 @@ record FileIndex(long id, int framesEnd, boolean grouped, List<Extent> extents) 
         List<Extent> extents = new ArrayList<>(header.extents());
         while (summary.hasRemaining()) {
             SegmentId segment = new SegmentId(summary.getInt(), summary.getInt(), summary.getInt());
-            Extent extent = new Extent(id, segment, summary.getLong());
+            Extent extent = new Extent(id, header.mask(), segment, summary.getLong());
             extent.to = summary.getLong();
             extent.blockBytes = summary.getInt();
             extent.runCount = summary.getInt();

@@ -5,17 +5,18 @@ import dev.shardlog.runtime.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Finds every sound block in a file, without its index and whatever has happened to the bytes around. A block says what
- * it is and all its copies are equal, so one counts wherever it lies: behind a bad frame header, in a file that has
- * another's name, or left over from the file's earlier life. It belongs to one worker.
+ * it is and all its copies are equal, so one counts wherever it lies: behind a bad frame header, or in a file that has
+ * another's name. Its {@link BlockMask} tells it from a payload. It belongs to one worker.
  */
 final class FileScan {
     /** What the frames show, from best to worst. */
     enum Verdict {
         SOUND,
-        /** The last frame is incomplete, or blocks lie outside the file's own frames. A crash leaves both. */
+        /** The last frame is incomplete, or blocks lie outside the file's own frames or have another's mask. */
         UNTIDY,
         /** Something that was synced is bad. */
         DAMAGED
@@ -28,6 +29,11 @@ final class FileScan {
     private final long id;
     private final List<Extent> extents = new ArrayList<>();
     private final ExtentBuilder builder;
+    private long[] masks;
+
+    /** Whether the file may be another than its name says, and no frame has said which yet. */
+    private boolean isUnidentified;
+
     private Verdict verdict = Verdict.SOUND;
     private boolean metUnreadable;
     private long idInHeader;
@@ -42,6 +48,7 @@ final class FileScan {
         this.in = in;
         this.id = id;
         this.idInHeader = id;
+        this.masks = new long[] {id};
         this.builder = new ExtentBuilder(id, extents::add);
     }
 
@@ -52,9 +59,13 @@ final class FileScan {
             readHeader(file);
         }
         for (long until = Math.min(limit, (long) page + bytes); page < until; ) {
-            int length = FileFrames.lengthAt(in, file, id, page, limit);
-            if (length >= 0) {
-                scanFrame(file, length);
+            FileFrames.Header frame = FileFrames.headerAt(in, file, page, limit);
+            if (frame != null && isUnidentified) {
+                isUnidentified = false;
+                accept(frame.fileId());
+            }
+            if (frame != null && frame.fileId() == id) {
+                scanFrame(file, frame.length());
             } else {
                 if (search(file, page, page + PageWriter.PAGE_BYTES, limit) > 0) {
                     worsen(Verdict.UNTIDY);
@@ -90,6 +101,8 @@ final class FileScan {
     private void readHeader(Disk.File file) throws IOException {
         limit = (int) Math.min(file.size(), FileIndex.MAX_FILE_BYTES);
         FileIndex.Header header = FileIndex.header(in, file, id);
+        isUnidentified = header == null || header.id() != id;
+        accept(header == null ? BlockMask.NONE : header.mask());
         if (header != null) {
             idInHeader = header.id();
             if (header.id() == id && header.isClosed()) {
@@ -99,6 +112,10 @@ final class FileScan {
             }
         }
         page = FileFrames.FIRST_AT;
+    }
+
+    private void accept(long mask) {
+        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask)).distinct().toArray();
     }
 
     private void scanFrame(Disk.File file, int length) throws IOException {
@@ -124,25 +141,43 @@ final class FileScan {
             int tries = Math.min(WINDOW_BYTES, to - at);
             byte[] window = in.read(file, at, tries + Block.HEADER_BYTES, limit);
             int skipped = 0;
-            while (skipped < tries && Block.claimedSize(window, skipped, end - at - skipped) == 0) {
+            while (skipped < tries && !mayBegin(window, skipped, end - at - skipped)) {
                 skipped++;
             }
             at += skipped;
             if (skipped < tries) {
-                int size = Block.claimedSize(window, skipped, end - at);
-                Block block = Block.parse(in.read(file, at, size, limit), 0, size);
-                if (block == null) {
-                    at++;
-                } else {
-                    builder.add(block, at);
-                    found += size;
-                    at += size;
-                    blocksEnd = at;
-                }
+                int size = take(file, at, window, skipped, end - at);
+                found += size;
+                at += Math.max(1, size);
             }
         }
         searchedTo = at;
         return found;
+    }
+
+    private boolean mayBegin(byte[] window, int inWindow, int room) {
+        for (long mask : masks) {
+            if (BlockMask.claimedSize(window, inWindow, mask, room) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes the block at a position, whose header is in the window. Gives its size, or 0 if it is not sound. */
+    private int take(Disk.File file, int at, byte[] window, int inWindow, int room) throws IOException {
+        for (long mask : masks) {
+            int size = BlockMask.claimedSize(window, inWindow, mask, room);
+            Block block = BlockMask.parse(in.read(file, at, size, limit), 0, mask);
+            if (block != null) {
+                builder.add(block, at, mask);
+                blocksEnd = at + size;
+                // Only a file whose blocks all bear its name can be closed as it is.
+                worsen(mask == id ? Verdict.SOUND : Verdict.UNTIDY);
+                return size;
+            }
+        }
+        return 0;
     }
 
     private void worsen(Verdict seen) {

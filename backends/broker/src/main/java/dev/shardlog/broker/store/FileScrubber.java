@@ -60,9 +60,10 @@ final class FileScrubber {
         }
         long id = file.id;
         boolean indexed = file.extents.getFirst().runs == null;
+        long mask = file.extents.getFirst().mask;
         file.pins++;
         loop.when(
-                worker.run(() -> check(id, from, framesEnd, indexed)),
+                worker.run(() -> check(id, mask, from, framesEnd, indexed)),
                 step -> {
                     file.pins--;
                     if (!step.sound()) {
@@ -75,13 +76,13 @@ final class FileScrubber {
                 loop::fail);
     }
 
-    private Step check(long id, int from, int framesEnd, boolean indexed) throws IOException {
+    private Step check(long id, long mask, int from, int framesEnd, boolean indexed) throws IOException {
         try (Disk.File file = disk.openDirect(DataFile.nameOf(id))) {
             long unreadableBefore = in.unreadableLoads();
             int position = from;
             boolean sound = true;
             while (sound && position < Math.min(framesEnd, from + STEP_BYTES)) {
-                int next = FileFrames.check(in, file, id, position, framesEnd);
+                int next = FileFrames.check(in, file, id, mask, position, framesEnd);
                 sound = next >= 0;
                 position = Math.max(position, next);
             }

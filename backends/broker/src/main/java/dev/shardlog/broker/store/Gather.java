@@ -127,7 +127,7 @@ final class Gather {
         Want want = piece.want();
         int at = 0;
         for (long offset = piece.from(); offset < Math.min(piece.to(), want.to()); ) {
-            Block block = Block.parse(piece.bytes(), at, piece.bytes().length);
+            Block block = BlockMask.parse(piece.bytes(), at, want.extent().mask);
             if (block == null || block.offset() != offset || !block.segment().equals(want.extent().segment)) {
                 result.damage().add(new Damage(want.extent(), Ranges.of(offset, piece.to())));
                 return;

@@ -41,8 +41,12 @@ final class PageWriter {
     }
 
     void put(byte[] bytes) throws IOException {
-        for (int at = 0; at < bytes.length; ) {
-            int length = Math.min(bytes.length - at, buffer.remaining());
+        put(bytes, 0, bytes.length);
+    }
+
+    void put(byte[] bytes, int from, int to) throws IOException {
+        for (int at = from; at < to; ) {
+            int length = Math.min(to - at, buffer.remaining());
             buffer.put(bytes, at, length);
             at += length;
             if (!buffer.hasRemaining()) {

@@ -247,7 +247,7 @@ final class Regrouper {
         boolean readBack(boolean whole) throws IOException {
             try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
                 int length = FileFrames.lengthAt(in, file, id, checkedTo, 0);
-                if (length < 0 || (whole && FileFrames.check(in, file, id, checkedTo, framesEnd) < 0)) {
+                if (length < 0 || (whole && FileFrames.check(in, file, id, id, checkedTo, framesEnd) < 0)) {
                     throw Failure.unknown("a rewritten file does not read back");
                 }
                 checkedTo = PageWriter.roundUp(checkedTo + FileFrames.HEADER_BYTES + length);

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.StoredBlocks;
 import dev.shardlog.testkit.World;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 /** What a store writes it reads back, and whatever happens to its files it never returns anything else. */
 class StoredFormatTest {
     private static final int SEGMENTS = 3;
+    private static final SegmentId VICTIM = new SegmentId(7, 1, 0);
 
     /** A store on a simulated disk. */
     private static final class Bench {
@@ -65,12 +68,13 @@ class StoredFormatTest {
         }
 
         long countOnDisk(List<Block> blocks) {
-            List<String> files = disk.list().stream()
-                    .map(name -> new String(disk.peek(name), ISO_8859_1))
+            List<String> stored = disk.list().stream()
+                    .flatMap(name -> StoredBlocks.in(name, disk.peek(name)).values().stream())
+                    .map(block -> new String(Block.join(List.of(block)), ISO_8859_1))
                     .toList();
             return blocks.stream()
                     .map(block -> new String(Block.join(List.of(block)), ISO_8859_1))
-                    .filter(block -> files.stream().anyMatch(file -> file.contains(block)))
+                    .filter(stored::contains)
                     .count();
         }
 
@@ -158,6 +162,38 @@ class StoredFormatTest {
                 .hasSize((int) readable);
     }
 
+    /** A block whose payload is full of well-formed blocks of another segment. */
+    private static List<Block> forgery(int offset) {
+        byte[] payload = Block.join(Collections.nCopies(300, Block.of(VICTIM, 0, 1, new byte[30])));
+        return List.of(Block.of(new SegmentId(0, 1, 0), offset, 1, payload));
+    }
+
+    @Test
+    void aPayloadIsNotTakenForABlockWhenItsOwnBlockIsTorn() throws IOException {
+        Bench bench = new Bench();
+        bench.restart();
+        bench.write(forgery(0));
+        bench.overwrite(bench.disk.list().getFirst(), FileFrames.FIRST_AT, new byte[Disk.SECTOR_BYTES]);
+        bench.restart();
+
+        assertThat(bench.store.held(VICTIM).spans()).isEmpty();
+    }
+
+    @Test
+    void aPayloadIsNotTakenForABlockWhenItIsLeftOverInARecycledFile() {
+        Bench bench = new Bench();
+        bench.restart();
+        for (int offset = 0; offset < 40; offset++) {
+            bench.write(forgery(offset));
+            bench.world.runFor(Duration.ofMillis(200));
+        }
+        bench.write(blocks(List.of(1)));
+        bench.restart();
+
+        assertThat(bench.store.held(VICTIM).spans()).isEmpty();
+        assertThat(bench.store.held(new SegmentId(0, 1, 0))).isEqualTo(Ranges.of(0, 40));
+    }
+
     @Test
     void anExtentLargerThanAStepOrThanOneIndexListIsRegroupedWhole() {
         List<Block> large = IntStream.range(0, 5)
@@ -196,16 +232,15 @@ class StoredFormatTest {
     void aFileOfALaterFormatIsRefusedAndLeftAlone() throws IOException {
         Bench bench = new Bench();
         byte[] header = Bytes.stamp(
-                ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(2).array());
+                ByteBuffer.allocate(33).putInt(0).putInt(0x534C424B).putInt(3).array());
         bench.overwrite(DataFile.nameOf(1), 0, header);
 
-        assertThatThrownBy(bench::restart).hasMessageContaining("has format 2");
+        assertThatThrownBy(bench::restart).hasMessageContaining("has format 3");
         assertThat(bench.disk.usedBytes()).isEqualTo(header.length);
     }
 
     /** The files are a regrouped one, a closed journal and an open journal. They must never be written afresh. */
-    @Test
-    void filesOfFormatOneStillOpen() throws IOException {
+    private static Bench ofFormatOne() throws IOException {
         Bench bench = new Bench();
         for (String name : List.of("0b95f66d327e8d78.blocks", "3817edddf9257651.blocks", "c7061b1b93322ba9.blocks")) {
             try (InputStream stored =
@@ -213,10 +248,29 @@ class StoredFormatTest {
                 bench.overwrite(name, 0, stored.readAllBytes());
             }
         }
-        bench.restart();
+        return bench;
+    }
 
-        List<Block> blocks = blocks(Collections.nCopies(50, 3000));
-        assertThat(bench.countReadable(blocks)).isEqualTo(50);
-        assertThat(bench.store.figures()).containsEntry("damaged_files_found", 0L);
+    @Test
+    void filesOfFormatOneStillOpenAndAreScrubbedAndRewritten() throws IOException {
+        Bench bench = ofFormatOne();
+        for (int run = 0; run < 4; run++) {
+            bench.restart();
+            assertThat(bench.countReadable(blocks(Collections.nCopies(50, 3000)))).isEqualTo(50);
+            bench.store.releaseSalvaged();
+            bench.world.runFor(Duration.ofSeconds(5L * run));
+            assertThat(bench.store.figures()).containsEntry("damaged_files_found", 0L);
+        }
+        assertThat(bench.disk.list()).doesNotContain("c7061b1b93322ba9.blocks", "3817edddf9257651.blocks");
+    }
+
+    @Test
+    void filesOfFormatOneLoseNoBlockWithTheirHeaders() throws IOException {
+        Bench bench = ofFormatOne();
+        for (String name : bench.disk.list()) {
+            bench.overwrite(name, 0, new byte[FileFrames.FIRST_AT + FileFrames.HEADER_BYTES]);
+        }
+        bench.restart();
+        assertThat(bench.countReadable(blocks(Collections.nCopies(50, 3000)))).isEqualTo(50);
     }
 }
