@@ -16,6 +16,11 @@ import java.util.List;
 @WireName("broker.append-blocks")
 public record AppendBlocks(long incarnation, byte[] blocks, List<SegmentId> closed)
         implements Request<AppendBlocks.Synced> {
+    /** Only a writer that has given up on the broker sends one. */
+    boolean isProbe() {
+        return blocks.length == 0 && closed.isEmpty();
+    }
+
     /** Every block is synced, except that nothing is promised for the {@code sealed} segments. */
     public record Synced(List<SegmentId> sealed) {}
 }

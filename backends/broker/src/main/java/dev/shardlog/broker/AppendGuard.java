@@ -18,17 +18,32 @@ import java.util.concurrent.CompletableFuture;
 final class AppendGuard {
     private static final Duration FORGET_EVERY = Duration.ofSeconds(1);
 
+    /** A writer gives up on a broker that lags by this much. So one that still gets appends by then has caught up. */
+    private static final Duration CAUGHT_UP_AFTER = BrokerLink.PATIENCE;
+
+    /** A broker that was cut off may get a seal before it hears that it was judged down. */
+    private static final Duration HINDSIGHT = Duration.ofSeconds(1);
+
     private static final class State {
         boolean sealed;
+        long sealedNs;
+
+        /** Whether the last append was taken with no lapse shortly before it, or since. */
+        boolean keptUp;
+
+        boolean hasLapsed;
+        long lapsedNs;
         long checkedAtChange = -1;
         CompletableFuture<?> lastAppend = Done.now();
     }
 
+    private final Loop loop;
     private final Registry registry;
     private final Map<SegmentId, State> segments = new HashMap<>();
     private long registryChanges;
 
     AppendGuard(Loop loop, Registry registry) {
+        this.loop = loop;
         this.registry = registry;
         registry.onChange(() -> registryChanges++);
         loop.every(
@@ -46,12 +61,33 @@ final class AppendGuard {
         }
         if (!state.sealed) {
             state.lastAppend = answered;
+            state.keptUp = !state.hasLapsed || loop.hasElapsed(state.lapsedNs, CAUGHT_UP_AFTER);
         }
         return !state.sealed;
     }
 
     void seal(SegmentId segment) {
-        stateOf(segment).sealed = true;
+        State state = stateOf(segment);
+        if (!state.sealed) {
+            state.sealed = true;
+            state.sealedNs = loop.nowNs();
+        }
+    }
+
+    /** Notes that the other holders of each open segment may have gone on without this broker. */
+    void lapsed() {
+        for (State state : segments.values()) {
+            if (!state.sealed || !loop.hasElapsed(state.sealedNs, HINDSIGHT)) {
+                state.keptUp = false;
+                state.hasLapsed = true;
+                state.lapsedNs = loop.nowNs();
+            }
+        }
+    }
+
+    /** Whether this run took the segment's appends until it was sealed, with no sign of having fallen behind. */
+    boolean keptUp(SegmentId segment) {
+        return stateOf(segment).keptUp;
     }
 
     /** Completes once each accepted append to this segment is synced or has failed. It waits for no other segment's. */

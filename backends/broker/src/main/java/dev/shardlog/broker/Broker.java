@@ -25,6 +25,7 @@ public final class Broker {
     private final Registry registry;
     private final Presence presence;
     private final AppendGuard gate;
+    private final Lapses lapses;
 
     /** Starts serving once the disk has been read. Until then requests fail as retryable. */
     public Broker(Loop loop, Network network, Disk disk, Registry registry, Presence presence, BrokerTuning tuning) {
@@ -32,6 +33,7 @@ public final class Broker {
         this.registry = registry;
         this.presence = presence;
         this.gate = new AppendGuard(loop, registry);
+        this.lapses = new Lapses(loop, registry, presence.name(), gate::lapsed);
         presence.report(Condition.STARTING);
         loop.when(
                 BlockStore.open(loop, disk, tuning.store(), this::isDead).thenCompose(store -> {
@@ -58,7 +60,15 @@ public final class Broker {
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
         }
-        store.requireRoom(false);
+        if (request.isProbe()) {
+            gate.lapsed();
+        }
+        try {
+            store.requireRoom(false);
+        } catch (Failure overloaded) {
+            gate.lapsed();
+            throw overloaded;
+        }
         List<Block> blocks = Block.split(request.blocks());
         CompletableFuture<AppendBlocks.Synced> answer = new CompletableFuture<>();
         List<Block> kept = new ArrayList<>(blocks.size());
@@ -86,6 +96,7 @@ public final class Broker {
     }
 
     private CompletableFuture<SealSegment.Holding> seal(BlockStore store, Receipts receipts, SegmentId segment) {
+        lapses.checkForPause();
         gate.seal(segment);
         return gate.settled(segment)
                 .thenApply(done -> new SealSegment.Holding(
@@ -94,7 +105,7 @@ public final class Broker {
                         store.damaged(segment),
                         isDead(segment),
                         receipts.runsSinceEmpty(),
-                        receipts.unsureFrom(segment)));
+                        receipts.unsureFrom(segment), gate.keptUp(segment)));
     }
 
     private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {

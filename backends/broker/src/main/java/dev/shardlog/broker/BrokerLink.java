@@ -25,7 +25,7 @@ final class BrokerLink {
     private static final Duration RESEND_AFTER = Duration.ofMillis(50);
 
     /** How long a parcel is resent once the other brokers have confirmed it, and while they have not. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final Duration PATIENCE_WHEN_AWAITED = Duration.ofSeconds(10);
     private static final int WINDOW_BYTES = 16 << 20;

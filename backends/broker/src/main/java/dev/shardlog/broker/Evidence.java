@@ -16,6 +16,8 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
     private enum Witness {
         /** It has run since the segment began, and has found no damage there. */
         NEVER_HAD("never had it"),
+        /** The same, but the others may have gone on without it. */
+        FELL_BEHIND("never had it, and was paused, cut off or slow at the time"),
         /** It shows no sign of a loss, but may have an old disk. */
         RESTARTED("has restarted, so it may have had it"),
         SILENT("does not answer"),
@@ -58,11 +60,12 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
      *       have offered it. That proves nothing if two disks are known to have failed, or if one is known to have had
      *       the block: the other copy may be missing from an old disk, which nobody can detect.
      *   <li>If an operator has declared two brokers lost, whatever only they had is gone by that order. The segment ends
-     *       where the third does, provided that it has run throughout and shows no sign of having missed a block.
+     *       where the third does, provided that it has run throughout, kept up, and shows no gap. That is no proof, so
+     *       the new owner also asks who has seen more.
      * </ol>
      */
     boolean provesTail() {
-        long doubtful = written().size() - count(Witness.NEVER_HAD);
+        long doubtful = written().size() - count(Witness.NEVER_HAD) - count(Witness.FELL_BEHIND);
         long failed = count(Witness.LOST) + count(Witness.EMPTIED) + count(Witness.HAS_HOLE);
         return isSealed()
                 && (doubtful < Placements.QUORUM
@@ -100,7 +103,7 @@ record Evidence(List<Holder> holders, Map<Holder, SealSegment.Holding> answers, 
             return Witness.HAD;
         }
         if (answer.incarnation() == holder.incarnation()) {
-            return Witness.NEVER_HAD;
+            return answer.keptUp() ? Witness.NEVER_HAD : Witness.FELL_BEHIND;
         }
         if (!answer.runsSinceEmpty().isEmpty() && !answer.runsSinceEmpty().contains(holder.incarnation())) {
             return Witness.EMPTIED;

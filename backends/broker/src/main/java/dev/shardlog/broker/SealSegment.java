@@ -17,7 +17,8 @@ public record SealSegment(SegmentId segment) implements Request<SealSegment.Hold
      * @param dead whether the segment was trimmed, so that the ranges say nothing
      * @param runsSinceEmpty if its disk began empty, the runs that this disk has served; otherwise none
      * @param unsureFrom the offset from which damage may have taken blocks that {@code damaged} does not list
+     * @param keptUp false if it was paused, judged down, overloaded or given up on around the segment's last appends
      */
     public record Holding(
-            long incarnation, Ranges held, Ranges damaged, boolean dead, List<Long> runsSinceEmpty, long unsureFrom) {}
+            long incarnation, Ranges held, Ranges damaged, boolean dead, List<Long> runsSinceEmpty, long unsureFrom, boolean keptUp) {}
 }

@@ -8,6 +8,7 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -110,5 +111,94 @@ class BrokerRetirementTest {
 
         assertThatThrownBy(() -> scene.world.await(scene.loglet("S", SEGMENT).findTail()))
                 .hasMessageContainingAll("a sound copy of offset 3", "A is lost", "B is lost", "C never had it");
+    }
+
+    /** The writer's last block reaches only A and B, which are then lost with it. */
+    private void loseAllButCWhichMissedTheLastBlock(TestAppender writer) {
+        scene.appendExceptTo(writer, "C");
+        assertThat(writer.allDurable()).isTrue();
+        scene.client("W").kill();
+        add("D");
+        lose("A");
+        lose("B");
+    }
+
+    private void assertWaitsBecauseCFellBehind() {
+        assertThatThrownBy(() -> scene.world.await(scene.loglet("S", SEGMENT).findTail()))
+                .hasMessageContainingAll("a sound copy of offset 3", "C never had it, and was paused, cut off or slow");
+    }
+
+    @Test
+    void norIfItWasPaused() {
+        TestAppender writer = scene.written(3);
+        scene.brokers.node("C").pause();
+        loseAllButCWhichMissedTheLastBlock(writer);
+        scene.world.after(Duration.ofSeconds(1), scene.brokers.node("C")::resume);
+        assertWaitsBecauseCFellBehind();
+        scene.runMillis(60_000);
+        assertWaitsBecauseCFellBehind();
+
+        scene.brokers.restart("A", scene.brokers.disk("A"));
+        assertThat(scene.recover("S")).isEqualTo(4);
+    }
+
+    @Test
+    void norIfItWasJudgedDown() {
+        TestAppender writer = scene.written(3);
+        scene.registry.judge("C", Liveness.DOWN);
+        loseAllButCWhichMissedTheLastBlock(writer);
+        scene.registry.judge("C", Liveness.UP);
+        scene.runMillis(60_000);
+        assertWaitsBecauseCFellBehind();
+    }
+
+    @Test
+    void norIfItsWriterHadGivenUpOnIt() {
+        TestAppender writer = scene.written(3);
+        Wires.Rule cut = scene.wires.drop(Scene.between("W", "C"));
+        writer.appendBlocks(1);
+        scene.runMillis(4000);
+        cut.lift();
+        scene.runMillis(2000);
+        scene.client("W").kill();
+        add("D");
+        lose("A");
+        lose("B");
+        assertWaitsBecauseCFellBehind();
+    }
+
+    @Test
+    void norIfItHadRefusedAppends() {
+        TestAppender writer = scene.written(3);
+        scene.brokers.disk("C").setCapacity(scene.brokers.disk("C").usedBytes());
+        scene.runMillis(1000);
+        writer.appendBlocks(1);
+        scene.runMillis(20);
+        scene.client("W").kill();
+        add("D");
+        lose("A");
+        lose("B");
+        assertWaitsBecauseCFellBehind();
+    }
+
+    @Test
+    void aPauseDoesNotCountOnceItHasCaughtUpOrBeenSealed() {
+        TestAppender writer = scene.written(3);
+        pauseC();
+        scene.runMillis(4000);
+        scene.appendExceptTo(writer, "");
+        scene.holding("C", SEGMENT);
+        scene.runMillis(2000);
+        pauseC();
+        add("D");
+        lose("A");
+        lose("B");
+        assertThat(scene.recover("S")).isEqualTo(4);
+    }
+
+    private void pauseC() {
+        scene.brokers.node("C").pause();
+        scene.runMillis(1000);
+        scene.brokers.node("C").resume();
     }
 }

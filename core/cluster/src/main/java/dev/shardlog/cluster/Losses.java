@@ -8,20 +8,31 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the parts of the log that were only on brokers that have been declared lost. It knows only where segments were
  * placed. What a surviving holder turns out to lack, that broker reports itself.
  */
 public final class Losses {
+    private static final String LAST_WRITES =
+            "any write of shard %d from position %d on that had reached only %s is gone. If its writer is gone too, the"
+                    + " shard goes on from where %4$s ends, and would give such a write's position again. It waits instead if"
+                    + " %4$s has restarted, fell behind or has a gap, or if a writer or reader has seen a later position";
+
     private Losses() {}
+
+    /** Whether two brokers are lost that may have confirmed a write of the shard's open segment between them. */
+    public static boolean isTailInDoubt(ClusterState state, int shard) {
+        return writtenTo(state.shard(shard).chain().open()).stream()
+                        .filter(lostBrokers(state)::contains)
+                        .count()
+                > 1;
+    }
 
     /** One sentence for each stretch of a shard's log. */
     public static List<String> of(ClusterState state) {
-        Set<String> lost = state.members(Role.BROKER).stream()
-                .filter(broker -> broker.liveness() == Liveness.LOST)
-                .map(Member::name)
-                .collect(Collectors.toSet());
+        Set<String> lost = lostBrokers(state);
         List<String> losses = new ArrayList<>();
         for (Shard shard : lost.isEmpty() ? List.<Shard>of() : state.shards()) {
             addEnded(losses, shard, lost);
@@ -51,18 +62,35 @@ public final class Losses {
 
     private static void addOpen(List<String> losses, Shard shard, Set<String> lost) {
         Segment open = shard.chain().open();
-        List<String> written = open == null
+        List<String> written = writtenTo(open);
+        List<String> gone = written.stream().filter(lost::contains).sorted().toList();
+        if (open == null || gone.size() < 2) {
+            return;
+        }
+        String names = String.join(", ", gone);
+        written.stream()
+                .filter(name -> !lost.contains(name))
+                .findFirst()
+                .ifPresentOrElse(
+                        third -> losses.add(LAST_WRITES.formatted(shard.number(), open.start(), names, third)),
+                        () -> losses.add("every write of shard %d from position %d on is gone: it was only on %s"
+                                .formatted(shard.number(), open.start(), names)));
+    }
+
+    /** With those that have left: a segment may name one as its absent third. */
+    private static Set<String> lostBrokers(ClusterState state) {
+        return state.members().values().stream()
+                .filter(member -> member.role() == Role.BROKER && member.liveness() == Liveness.LOST)
+                .map(Member::name)
+                .collect(Collectors.toSet());
+    }
+
+    private static List<String> writtenTo(@Nullable Segment segment) {
+        return segment == null
                 ? List.of()
-                : open.placement().holders().stream()
+                : segment.placement().holders().stream()
                         .filter(holder -> holder.incarnation() != 0)
                         .map(Holder::name)
                         .toList();
-        List<String> gone = written.stream().filter(lost::contains).sorted().toList();
-        if (open != null && gone.size() > 1) {
-            String which = gone.size() == written.size()
-                    ? "every write of shard %d from position %d on is gone: it was only on %s"
-                    : "any write of shard %d from position %d on that had reached only %s is gone";
-            losses.add(which.formatted(shard.number(), open.start(), String.join(", ", gone)));
-        }
     }
 }

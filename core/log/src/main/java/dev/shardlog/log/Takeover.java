@@ -42,6 +42,11 @@ public final class Takeover {
             this.producers = producers;
             this.timestamp = timestamp;
         }
+
+        /** The position that the next write would get. */
+        public long end() {
+            return last == null ? 0 : last.positionAfter(length);
+        }
     }
 
     private final Loop loop;

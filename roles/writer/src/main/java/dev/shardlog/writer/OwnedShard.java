@@ -24,12 +24,16 @@ final class OwnedShard {
     /** That of the backend which its new writes go to. */
     Meter meter;
 
+    /** The furthest position that a reader has asked for during its takeover. */
+    long furthestRead;
+
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
     private @Nullable LeadIn leadIn;
     private String waitingFor = "its last backend to seal it and give back its tail";
     private boolean closed;
+    private @Nullable Long doubtedNs;
     private String watchedBackend = "";
     private long watchedTail;
     private long progressNs = Long.MIN_VALUE;
@@ -52,6 +56,12 @@ final class OwnedShard {
     @Nullable
     ShardLog writableLog() {
         return log != null && log.isWritable() ? log : null;
+    }
+
+    /** When its takeover first found an end that only one broker vouches for; now, if this is the first time. */
+    long doubtedSince(long nowNs) {
+        doubtedNs = doubtedNs == null ? nowNs : doubtedNs;
+        return doubtedNs;
     }
 
     void start(ShardLog started) {

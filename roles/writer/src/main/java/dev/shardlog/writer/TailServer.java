@@ -113,6 +113,10 @@ final class TailServer {
             Fetch.Cursor cursor = fetch.cursors().get(place);
             ShardLog log = shards.writableLog(cursor.shard());
             if (log == null) {
+                OwnedShard awaited = shards.get(cursor.shard());
+                if (awaited != null) {
+                    awaited.furthestRead = Math.max(awaited.furthestRead, cursor.from());
+                }
                 unanswered.add(place);
                 continue;
             }

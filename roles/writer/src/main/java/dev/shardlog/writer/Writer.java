@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Preflight;
@@ -80,6 +81,7 @@ public final class Writer {
     private final Intake intake;
     private final TailCache cache;
     private final TailServer tails;
+    private final Sightings sightings;
     private final Trigger flush;
     private final Trigger steer;
     private final ShardLog.Owner events = new Events();
@@ -107,6 +109,7 @@ public final class Writer {
         this.intake = new Intake(loop, metadata, shards, aliases, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
+        this.sightings = new Sightings(loop, network);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
         aliases.serve(network);
@@ -133,6 +136,10 @@ public final class Writer {
         for (Shard shard : state.shards()) {
             OwnedShard owned = shards.get(shard.number());
             if (owned != null && owned.epoch != shard.chain().epoch()) {
+                ShardLog log = owned.writableLog();
+                if (log != null) {
+                    sightings.gaveUp(owned.number, log.tail());
+                }
                 shards.remove(owned);
                 cache.forget(owned.number);
                 owned.close();
@@ -171,8 +178,13 @@ public final class Writer {
             return;
         }
         Chain chain = metadata.state().shard(owned.number).chain();
+        boolean wasInDoubt = Losses.isTailInDoubt(metadata.state(), owned.number);
         loop.when(
-                new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros()).run(),
+                new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros())
+                        .run()
+                        .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
+                                ? sightings.requireNoneFrom(found.end(), owned, metadata.state()).thenApply(none -> found)
+                                : completedFuture(found)),
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());

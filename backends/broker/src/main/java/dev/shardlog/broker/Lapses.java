@@ -1,0 +1,45 @@
+package dev.shardlog.broker;
+
+import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+
+/**
+ * Notices when this broker was paused, or was judged down as it is when cut off. The other two holders may have confirmed
+ * blocks without it meanwhile, which matters only if both are then declared lost: see {@link Evidence#provesTail}.
+ */
+final class Lapses {
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    /** As long as the silence after which the metadata judges a node down. */
+    private static final Duration PAUSE = Duration.ofMillis(700);
+
+    private final Loop loop;
+    private final Runnable onLapse;
+    private long awakeNs;
+
+    Lapses(Loop loop, Registry registry, String self, Runnable onLapse) {
+        this.loop = loop;
+        this.onLapse = onLapse;
+        this.awakeNs = loop.nowNs();
+        loop.every(TICK, this::checkForPause);
+        registry.onChange(() -> {
+            // One that is leaving is never called up.
+            if (registry.servers().stream()
+                    .anyMatch(server -> server.name().equals(self) && server.liveness() != Liveness.UP && !server.leaving())) {
+                onLapse.run();
+            }
+        });
+    }
+
+    /** A request that was queued during a pause may come before the next tick. */
+    void checkForPause() {
+        if (loop.hasElapsed(awakeNs, PAUSE)) {
+            onLapse.run();
+            // The appends that were queued may be the first of their segments.
+            loop.schedule(TICK, onLapse);
+        }
+        awakeNs = loop.nowNs();
+    }
+}
