@@ -13,7 +13,9 @@ import picocli.CommandLine.Parameters;
         name = "declare-lost",
         description = {
             "Declare that a node which is down, and its disk, will never answer again.",
-            "Recovery stops waiting for it. Writes that only it still holds are lost, and are named."
+            "Recovery stops waiting for it. Writes that only it still holds are lost, and are named.",
+            "With two of a shard's brokers and its writer gone, the shard goes on from the third broker's end, unless anything"
+                    + " shows that it was behind. If it was, unnoticed, the last writes' positions are given again."
         })
 public final class DeclareLostCommand extends CliCommand {
     @Mixin
