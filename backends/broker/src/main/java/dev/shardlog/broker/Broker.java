@@ -105,7 +105,8 @@ public final class Broker {
                         store.damaged(segment),
                         isDead(segment),
                         receipts.runsSinceEmpty(),
-                        receipts.unsureFrom(segment), gate.keptUp(segment)));
+                        receipts.unsureFrom(segment),
+                        gate.keptUp(segment)));
     }
 
     private CompletableFuture<ReadBlocks.Joined> read(BlockStore store, ReadBlocks request) {

@@ -27,7 +27,8 @@ final class Lapses {
         registry.onChange(() -> {
             // One that is leaving is never called up.
             if (registry.servers().stream()
-                    .anyMatch(server -> server.name().equals(self) && server.liveness() != Liveness.UP && !server.leaving())) {
+                    .anyMatch(server ->
+                            server.name().equals(self) && server.liveness() != Liveness.UP && !server.leaving())) {
                 onLapse.run();
             }
         });

@@ -20,5 +20,11 @@ public record SealSegment(SegmentId segment) implements Request<SealSegment.Hold
      * @param keptUp false if it was paused, judged down, overloaded or given up on around the segment's last appends
      */
     public record Holding(
-            long incarnation, Ranges held, Ranges damaged, boolean dead, List<Long> runsSinceEmpty, long unsureFrom, boolean keptUp) {}
+            long incarnation,
+            Ranges held,
+            Ranges damaged,
+            boolean dead,
+            List<Long> runsSinceEmpty,
+            long unsureFrom,
+            boolean keptUp) {}
 }

@@ -161,8 +161,10 @@ class BrokerChaosTest {
         private void replaceBadDisk() {
             deposed.stream()
                     .filter(recovering::contains)
-                    .forEach(writer -> assertThatThrownBy(() -> world.await(scene.loglet("S", writer.segment()).findTail()))
-                            .hasMessageContainingAll(unreliable + " had it, and has lost it to damage", "has restarted"));
+                    .forEach(writer -> assertThatThrownBy(() -> world.await(
+                                    scene.loglet("S", writer.segment()).findTail()))
+                            .hasMessageContainingAll(
+                                    unreliable + " had it, and has lost it to damage", "has restarted"));
             scene.brokers.restart(unreliable, scene.brokers.emptyDisk());
         }
 

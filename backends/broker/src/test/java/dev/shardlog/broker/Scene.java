@@ -2,7 +2,6 @@ package dev.shardlog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.testkit.StoredBlocks;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Loglet;
@@ -11,6 +10,7 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.StoredBlocks;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;

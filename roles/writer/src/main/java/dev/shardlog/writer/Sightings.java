@@ -64,8 +64,9 @@ final class Sightings {
                         consumer.positions().getOrDefault(owned.number, 0L), name + " has committed past them"))));
         state.members(Role.WRITER).stream().filter(Member::up).forEach(writer -> asked.add(ask(writer, owned.number)));
         return Futures.all(asked).thenApply(sightings -> {
-            Sighting furthest =
-                    sightings.stream().max(Comparator.comparingLong(Sighting::next)).orElseThrow();
+            Sighting furthest = sightings.stream()
+                    .max(Comparator.comparingLong(Sighting::next))
+                    .orElseThrow();
             if (furthest.next() > end) {
                 throw new Failure(
                         Failure.Kind.INTERNAL,

@@ -183,7 +183,9 @@ public final class Writer {
                 new Takeover(loop, chain, chains, tuning.log(), metadata.nowMicros())
                         .run()
                         .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
-                                ? sightings.requireNoneFrom(found.end(), owned, metadata.state()).thenApply(none -> found)
+                                ? sightings
+                                        .requireNoneFrom(found.end(), owned, metadata.state())
+                                        .thenApply(none -> found)
                                 : completedFuture(found)),
                 found -> resume(owned, found),
                 failure -> {

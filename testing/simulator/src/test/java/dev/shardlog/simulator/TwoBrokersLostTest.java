@@ -45,7 +45,9 @@ class TwoBrokersLostTest {
         assertThat(scene.shard(0).isOpen()).isFalse();
         assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("positions 3-3 are gone", because);
 
-        scene.cluster.names().stream().filter(name -> !scene.cluster.node(name).alive()).forEach(scene.cluster::reboot);
+        scene.cluster.names().stream()
+                .filter(name -> !scene.cluster.node(name).alive())
+                .forEach(scene.cluster::reboot);
         scene.call(0).await();
         assertThat(scene.verify()).isEqualTo(5);
     }
@@ -88,9 +90,13 @@ class TwoBrokersLostTest {
     void itWaitsIfTheLastWriterLivesAndHasAcknowledgedMore() {
         Wires.Rule cut = missTheLastWrite();
         Wires.Rule links = scene.holdLinksOf(first);
-        String heir = scene.cluster.names(Role.WRITER).stream().filter(name -> !name.equals(first)).findFirst().orElseThrow();
+        String heir = scene.cluster.names(Role.WRITER).stream()
+                .filter(name -> !name.equals(first))
+                .findFirst()
+                .orElseThrow();
         List.of("broker-1", "broker-2").forEach(name -> scene.cluster.node(name).kill());
-        commit(new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(0, scene.shard(0).chain().epoch(), heir))));
+        commit(new MemberCommand.Assign(
+                List.of(new MemberCommand.Assign.Move(0, scene.shard(0).chain().epoch(), heir))));
         loseTwoBrokers();
         scene.runMillis(15_000);
         assertThat(scene.shard(0).isOpen()).isFalse();

@@ -1,6 +1,5 @@
 package dev.shardlog.testkit;
 
-import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Disk;
 import java.util.ArrayList;
@@ -8,9 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** Damages the disks of all brokers, but leaves each block one sound copy on a broker whose disk is never lost. */
@@ -96,8 +93,8 @@ public final class Rot {
         int sector = offset - offset % Disk.SECTOR_BYTES;
         Set<Key> hit = switch (fault) {
             case SWAPPED_FILES -> Set.of();
-            case MISSING_FILE -> blocksIn(disk.peek(file), 0, Integer.MAX_VALUE);
-            default -> blocksIn(disk.peek(file), sector, sector + Disk.SECTOR_BYTES);
+            case MISSING_FILE -> blocksIn(file, disk.peek(file), 0, Integer.MAX_VALUE);
+            default -> blocksIn(file, disk.peek(file), sector, sector + Disk.SECTOR_BYTES);
         };
         if (!hit.stream().allMatch(block -> survivesWithout(name, block, held))) {
             return "spared";
@@ -130,38 +127,31 @@ public final class Rot {
     /** The blocks that a disk has synced, and that are sound. It trusts no index of the broker's. */
     public static Set<Key> soundBlocks(SimDisk disk) {
         Set<Key> found = new HashSet<>();
-        disk.peekSynced().forEach(bytes -> found.addAll(blocksIn(bytes, 0, Integer.MAX_VALUE)));
+        disk.peekSynced().forEach(bytes -> found.addAll(blocksIn("", bytes, 0, Integer.MAX_VALUE)));
         return found;
     }
 
     /** Flips a bit in each copy that a disk has of the block that covers an offset, whether or not another is left. */
     public static void destroy(SimDisk disk, SegmentId segment, long offset) {
         for (String file : disk.filesWithData()) {
-            blocksByEnd(disk.peek(file), Integer.MAX_VALUE).forEach((end, block) -> {
+            StoredBlocks.in(file, disk.peek(file)).forEach((at, block) -> {
                 if (block.segment().equals(segment)
                         && block.offset() <= offset
                         && offset < block.offset() + block.span()) {
-                    disk.flipBit(file, end - 1);
+                    disk.flipBit(file, at + block.size() - 1);
                 }
             });
         }
     }
 
     /** The sound blocks that overlap a part of a file. */
-    private static Set<Key> blocksIn(byte[] bytes, int from, int to) {
-        return new HashSet<>(blocksByEnd(bytes, to).tailMap(from, false).values());
-    }
-
-    /** The sound blocks that begin below a place in a file, by where they end. */
-    private static NavigableMap<Integer, Key> blocksByEnd(byte[] bytes, int below) {
-        NavigableMap<Integer, Key> found = new TreeMap<>();
-        for (int at = 0; at < Math.min(below, bytes.length); ) {
-            Block block = Block.parse(bytes, at, bytes.length);
-            at += block == null ? 1 : block.size();
-            if (block != null) {
-                found.put(at, new Key(block.segment(), block.offset(), block.span()));
+    private static Set<Key> blocksIn(String name, byte[] bytes, int from, int to) {
+        Set<Key> found = new HashSet<>();
+        StoredBlocks.in(name, bytes).forEach((at, block) -> {
+            if (at < to && at + block.size() > from) {
+                found.add(new Key(block.segment(), block.offset(), block.span()));
             }
-        }
+        });
         return found;
     }
 

@@ -24,7 +24,10 @@ final class ExtentBuilder {
 
     void add(Block block, int position, long mask) {
         Extent extent = latest.get(block.segment());
-        if (extent == null || extent.mask != mask || extent.to != block.offset() || extent.runCount == Extent.MAX_RUNS) {
+        if (extent == null
+                || extent.mask != mask
+                || extent.to != block.offset()
+                || extent.runCount == Extent.MAX_RUNS) {
             extent = new Extent(file, mask, block.segment(), block.offset());
             latest.put(extent.segment, extent);
             onNew.accept(extent);

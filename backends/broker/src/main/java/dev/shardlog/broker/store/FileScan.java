@@ -115,7 +115,9 @@ final class FileScan {
     }
 
     private void accept(long mask) {
-        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask)).distinct().toArray();
+        masks = LongStream.concat(LongStream.of(masks), LongStream.of(mask))
+                .distinct()
+                .toArray();
     }
 
     private void scanFrame(Disk.File file, int length) throws IOException {

@@ -256,7 +256,8 @@ class StoredFormatTest {
         Bench bench = ofFormatOne();
         for (int run = 0; run < 4; run++) {
             bench.restart();
-            assertThat(bench.countReadable(blocks(Collections.nCopies(50, 3000)))).isEqualTo(50);
+            assertThat(bench.countReadable(blocks(Collections.nCopies(50, 3000))))
+                    .isEqualTo(50);
             bench.store.releaseSalvaged();
             bench.world.runFor(Duration.ofSeconds(5L * run));
             assertThat(bench.store.figures()).containsEntry("damaged_files_found", 0L);

@@ -32,7 +32,7 @@ public final class HollowFiles {
         int bytes = segments.size() * bytesEach;
         List<Extent> extents = new ArrayList<>();
         for (SegmentId segment : segments) {
-            Extent extent = new Extent(id, segment, offset);
+            Extent extent = new Extent(id, id, segment, offset);
             extent.extend(Block.of(segment, offset, 1, new byte[0]), FileFrames.FIRST_AT + extents.size() * bytesEach);
             extent.blockBytes = bytesEach;
             extents.add(extent);
