@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * placed. What a surviving holder turns out to lack, that broker reports itself.
  */
 public final class Losses {
-    private static final String LAST_WRITES =
-            "any write of shard %d from position %d on that had reached only %s is gone. If its writer is gone too, the"
-                    + " shard goes on from where %4$s ends, and would give such a write's position again. It waits instead if"
-                    + " %4$s has restarted, fell behind or has a gap, or if a writer or reader has seen a later position";
-
     private Losses() {}
 
     /** Whether two brokers are lost that may have confirmed a write of the shard's open segment between them. */
@@ -72,9 +67,17 @@ public final class Losses {
                 .filter(name -> !lost.contains(name))
                 .findFirst()
                 .ifPresentOrElse(
-                        third -> losses.add(LAST_WRITES.formatted(shard.number(), open.start(), names, third)),
+                        third -> losses.add(lastWrites(shard.number(), open.start(), names, third)),
                         () -> losses.add("every write of shard %d from position %d on is gone: it was only on %s"
                                 .formatted(shard.number(), open.start(), names)));
+    }
+
+    /** What the operator accepts when one holder is left. */
+    private static String lastWrites(int shard, long from, String lost, String third) {
+        return "any write of shard " + shard + " from position " + from + " on that had reached only " + lost
+                + " is gone. If its writer is gone too, the shard goes on from where " + third
+                + " ends, and would give such a write's position again. It waits instead if " + third
+                + " has restarted, fell behind or has a gap, or if a writer or reader has seen a later position";
     }
 
     /** With those that have left: a segment may name one as its absent third. */
