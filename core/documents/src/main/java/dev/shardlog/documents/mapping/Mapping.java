@@ -55,17 +55,22 @@ public record Mapping(String index, long version, Map<String, Field> fields) {
 
     /** Refuses a path that no field may have. */
     public static void checkPath(String path) {
+        checkInnerPath(path);
+        String first = path.split("\\.", 2)[0];
+        if (RESERVED.contains(first)) {
+            throw Failure.invalid("field [" + first + "] is a metadata field and cannot be part of a document");
+        }
+    }
+
+    /** The rules of {@link #checkPath} that also hold for a path from inside an object. */
+    public static void checkInnerPath(String path) {
         if (path.length() > MAX_PATH_CHARS) {
             throw Failure.invalid(
                     "a field's path has " + path.length() + " characters; the limit is " + MAX_PATH_CHARS);
         }
         checkName(path);
-        String[] names = path.split("\\.", -1);
-        if (names.length > Limits.DOCUMENT_DEPTH) {
+        if (path.split("\\.", -1).length > Limits.DOCUMENT_DEPTH) {
             throw Failure.invalid("field [" + path + "] is more than " + Limits.DOCUMENT_DEPTH + " levels deep");
-        }
-        if (RESERVED.contains(names[0])) {
-            throw Failure.invalid("field [" + names[0] + "] is a metadata field and cannot be part of a document");
         }
     }
 

@@ -76,12 +76,15 @@ public record Shortages(List<Stretch> stretches) {
         if (kind == Kind.FIELDS) {
             turns.put(Mappings.TURN, changedAt);
         }
+        // A replay may find no room for a write that 0.2.0 skipped, behind the stretches of another replica.
+        int place = (int) all.stream().filter(stretch -> stretch.from() <= from).count();
+        long end = place < all.size() ? Math.min(to, all.get(place).from()) : to;
         // While nothing is added, the writes between two stretches could use no more than those in them.
-        if (!all.isEmpty() && all.getLast().asOf() >= changedAt) {
-            Stretch last = all.removeLast();
-            all.add(new Stretch(last.from(), Math.max(last.to(), to), last.asOf()));
+        Stretch before = place == 0 ? null : all.get(place - 1);
+        if (before != null && before.asOf() >= changedAt) {
+            all.set(place - 1, new Stretch(before.from(), Math.max(before.to(), end), before.asOf()));
         } else {
-            all.add(new Stretch(from, to, state.version()));
+            all.add(place, new Stretch(from, end, state.version()));
         }
         expected.putAll(turns);
         expected.put(keyOf(kind, shard), state.versionOf(keyOf(kind, shard)));

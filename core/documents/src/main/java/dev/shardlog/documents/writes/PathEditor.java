@@ -17,6 +17,9 @@ import tools.jackson.core.io.JsonStringEncoder;
  * which is changed where it is, however the document spells it. A value that is new is nested.
  */
 final class PathEditor {
+    /** A path of 20 names has half a million spellings, and looking in each for every name of a patch would take hours. */
+    private static final int MOST_OBJECTS_ON_PATH = 64;
+
     private final Branch root;
 
     PathEditor(JsonObject present) {
@@ -26,6 +29,9 @@ final class PathEditor {
     /** Returns the document. The caller checks it, since a new path may make it too deep. */
     byte[] apply(JsonObject patch, boolean adds) {
         patch.forEach((name, key, value) -> {
+            if (name.contains(".")) {
+                Mapping.checkPath(name);
+            }
             if (adds) {
                 Member found = root.find(name);
                 root.set(name, JsonObject.sum(name, found == null ? null : found.bytes(), value));
@@ -91,12 +97,19 @@ final class PathEditor {
         @Nullable
         Member find(String path) {
             if (path.contains(".")) {
-                Mapping.checkPath(path);
+                Mapping.checkInnerPath(path);
+            }
+            return find(path, new int[] {MOST_OBJECTS_ON_PATH});
+        }
+
+        private @Nullable Member find(String path, int[] objectsLeft) {
+            if (--objectsLeft[0] < 0) {
+                throw Failure.invalid("the document spells the path to [" + path + "] in too many ways");
             }
             for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
                 Member parent = members.get(path.substring(0, dot));
                 Branch inner = parent == null ? null : parent.branch();
-                Member found = inner == null ? null : inner.find(path.substring(dot + 1));
+                Member found = inner == null ? null : inner.find(path.substring(dot + 1), objectsLeft);
                 if (found != null) {
                     return found;
                 }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Growth;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Shortages;
 import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -49,6 +51,7 @@ class EffectsTest {
             {'stock.berlin':5}                      | SET | {'stock':{'berlin':7}}       | {'stock.berlin':7}
             {'a':{'b':{'c':1,'d':2}}}               | SET | {'a':{'b.c':3}}              | {'a':{'b':{'c':3,'d':2}}}
             {}                                      | SET | {'é.b':null}                 | {'é':{'b':null}}
+            {'a':{'_id':{'b':1}}}                   | SET | {'a._id.b':2}                | {'a':{'_id':{'b':2}}}
             {'n':1}                                 | SET | {'n.b':null}                 | {'n':1}
             """)
     void aPathChangesTheValueWhereItIs(String before, Op op, String patch, String after) throws IOException {
@@ -56,6 +59,37 @@ class EffectsTest {
 
         assertThat(shard.apply(write(op, "a", patch)).isRefusal()).isEqualTo(before.equals(after));
         assertThat(shard.source("a")).isEqualTo(after.replace('\'', '"'));
+    }
+
+    @Test
+    void aPathWithTooManySpellingsIsNotSearched() throws IOException {
+        shard.apply(write(Op.UPSERT, "a", spellings(10)));
+
+        assertThat(shard.apply(write(Op.SET, "a", "{'a.a.x':1}"))).isEqualTo(Outcome.ACCEPTED);
+        assertThat(shard.apply(write(Op.SET, "a", "{'" + "a.".repeat(10) + "x':1}"))
+                        .reason())
+                .contains("too many ways");
+    }
+
+    /** Has an object for each way to put dots between so many names. */
+    private static String spellings(int names) {
+        return IntStream.range(0, names)
+                .mapToObj(dots -> "'" + "a.".repeat(dots) + "a':" + spellings(names - dots - 1))
+                .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    @Test
+    void aShortageMayBeDeclaredBehindAnother() {
+        for (long from : List.of(100L, 60L)) {
+            Growth growth = new Growth(shard.state);
+            growth.refuse(Shortages.Kind.FIELDS, 0, from, from + 50);
+            shard.state = shard.state.apply(growth.command());
+        }
+        Shortages shortages = Shortages.of(shard.state, Shortages.Kind.FIELDS, 0);
+
+        assertThat(shortages.asOf(59)).isEqualTo(Shortages.NONE);
+        assertThat(shortages.asOf(60)).isNotEqualTo(Shortages.NONE).isEqualTo(shortages.asOf(99));
+        assertThat(shortages.asOf(100)).isLessThan(shortages.asOf(99)).isEqualTo(shortages.asOf(149));
     }
 
     @Test
