@@ -22,3 +22,5 @@ field into text, which an existing test caught. Such a decimal is now refused un
 
 I first checked conditions before the mapping, so that a conflicting document adds no field. The comparison with OpenSearch generates documents that do both, and OpenSearch
 maps first. So the walk comes first again, and only the proposal is skipped.
+
+That let a replica with a newer mapping call a conflict a misfit, so the proposal is made again, as in OpenSearch ([the reading](readings/documents.md)).

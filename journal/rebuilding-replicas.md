@@ -19,4 +19,4 @@ would have condemned the snapshot. It now checks the bytes as they arrive, and t
 
 Deleting goes by the pointer's version alone, so no clock needed mending there. `RecoveryTest` holds that with a clock 400 days off.
 
-**Left.** Cleanup may still trim up to positions that were passed before the damage was found.
+Cleanup could at first still trim up to positions that were passed before the damage was found. An indexer now takes those back ([the reading](readings/documents.md)).

@@ -44,8 +44,7 @@ final class HostedPartition {
     /** What the machine ran out of, until the replica has caught up and committed again. */
     private @Nullable String shortage;
 
-    /** The manifest of the snapshot that the replica could not get, while it replays the log in its place. */
-    private @Nullable String passedOver;
+    private @Nullable Replay replay;
 
     HostedPartition(IndexerContext around, Partition partition, long bufferBytes) {
         this.around = around;
@@ -82,7 +81,7 @@ final class HostedPartition {
                 .when(
                         recovery.attempt(),
                         opened -> {
-                            passedOver = opened.passedOver();
+                            replay = new Replay(around.loop(), opened);
                             openedAt = opened.store().positions();
                             replica = new Replica(
                                     around,
@@ -133,19 +132,15 @@ final class HostedPartition {
 
     private void noteProgress(Replica open) {
         if (open.lag().hasCaughtUp()) {
-            passedOver = null;
             shortage = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
                     ? null
                     : shortage;
             return;
         }
-        Snapshot snapshot =
-                passedOver == null ? null : Snapshot.of(around.metadata().state(), partition);
-        if (snapshot != null
-                && !snapshot.damaged()
-                && !snapshot.manifest().equals(passedOver)
-                && !Positions.reach(open.searchable(), snapshot.positions())) {
-            reopen("a new snapshot is ahead of its replay of the log", true);
+        String why =
+                requireNonNull(replay).whyGiveWay(Snapshot.of(around.metadata().state(), partition), open.searchable());
+        if (why != null) {
+            reopen(why, true);
         }
     }
 

@@ -67,6 +67,7 @@ final class Rig {
     int conflicts;
     int goneReads;
     boolean keepsWholeLog;
+    long unreadablePosition = -1;
 
     Rig(long seed, int shards, int indexers) {
         world = new World(seed);
@@ -264,6 +265,9 @@ final class Rig {
                     }
                     int next = (int) Math.min(
                             log.get(shard).size(), from + 1 + node.random().nextInt(40));
+                    if (from <= unreadablePosition && unreadablePosition < next) {
+                        throw Failure.retryable("no copy of a block is sound");
+                    }
                     List<LogRecord> records = List.copyOf(log.get(shard).subList((int) from, next));
                     return new Slice(next, () -> records);
                 });

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +61,24 @@ class UpgradeTest {
                 .map(replica -> replica.get("documents").intValue())
                 .containsExactly(logIsWhole ? 5 : 4, logIsWhole ? 5 : 4);
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    @Test
+    void aReplayThatMeetsDamageInTheLogGivesWayToTheSnapshot() throws IOException {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.keepsWholeLog = true;
+        for (int n = 0; n < 200; n++) {
+            rig.append(Write.upsert("shop", "id-" + n, "{}"));
+        }
+        rig.awaitCleanup();
+        rig.nodes.get("indexer-1").kill();
+        forgetLineage(rig.disks.get("indexer-1"));
+        rig.unreadablePosition = 100;
+
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+
+        rig.assertAgreesWithModel("shop");
     }
 
     private static LogRecord record(long position, String json) {
