@@ -6,8 +6,8 @@ repository so that it stays apart. A recorder drives real processes through the 
 and saves every exchange. A judge reads only that record.
 
 Its first run, before any fault, found resends logged twice. [The bugs](bugs/independent.md) lists that and the later findings. The tools
-were lost and [written again](#the-check-at-da75f67). [The latest check](#the-check-at-62f7fe2) found no lost, doubled or reordered write, and no wrong answer.
-The limit of 2 s still fails when every node starts at once on too few cores: the slowest append took 3.19 s.
+were lost and [written again](#the-check-at-da75f67). [The latest check](#the-check-at-3da734a), whose tools are now in the repository, found no lost, doubled or reordered write, and no wrong answer.
+The limit of 2 s still fails when every node starts at once on too few cores: the slowest append took 2.55 s, and 3.19 s in the check before.
 
 ## The promises
 
@@ -237,6 +237,47 @@ A reading of the three changes found no bug, and these limits:
 - `SelfConnectionGuardTest` tests the guard alone, so it would pass if `Sockets` stopped using it. The Java client's HTTP connections have no such guard.
 
 **Not checked at 62f7fe2:** all that was not checked at e694fbb, upgrades after a stop, a writer that wakes to a queue while both backends stall, and the fix for self-connections, since these runs' ports lay outside the ephemeral range.
+
+## The check at 3da734a
+
+A model that wrote none of the product adopted a third recorder and judge as [`testing/promises`](../docs/internals/outside-checker.md). They add real partitions,
+power loss, slow and full disks and wrong clocks. It taught them these promises of the manual:
+
+| Promise | How it is checked |
+|---|---|
+| A write without a key that gets 429 or 503 is not in the log | Its number is in no record. Only answers of 0.2.0 are exempt |
+| It is held for 8 s or its `timeout`, and only then gets a 500 | Holds of 0.3, 1.5 and 8 s. No 500 comes early or goes to a keyed write, and no answer is over 0.4 s late. One that says "durable" names its true position |
+| Every way to write takes an alias | Appends, bulks and keyed writes are resent across swaps, a third of which delete the old index. Each is logged once, in one index, and never after its drop. A keyed resend no longer may get a 409 |
+| Reads through an alias are never stale | Their values are now replayed too, with no excuse for partitions. An `_mget` meets one index |
+| An acknowledged write is applied or on record | The replay predicts each rejection. Every page and total must agree, also after every indexer is wiped |
+| A consumer has one owner | Strangers and former owners get 403. Removed consumers and revoked tokens stay so |
+| The history says who did what | It only grows, and has each deletion, swap, token, removal and loss, no more often than it was sent |
+| No order costs a copy | `fleets` replaces seven or eight nodes at once, turns each off as it leaves, reads the whole log, and wipes a broker |
+| Damage costs nothing while a sound copy is left | `damage` flips, zeroes, deletes and swaps files, on all nodes of each role but one |
+| Smaller ones | `refresh` on a write; 400 and 409 log nothing; a commit beyond the tail; never green with a node dead for 3 s |
+
+The judge names the broken promise in each of 56 doctored histories. A live run is too heavy for CI on 2 cores, so CI doctors a recorded one, in about 16 s.
+
+The runs shared 32 cores with other work, at a load average of about 25 to 75 when it was looked at. Those at 3da734a lack `refresh` on a write and `_mget`.
+
+| Commit | Seed | Passed | Failed |
+|---|---|---|---|
+| 3da734a | 1 | `partitions`, `gray`, `old-disks`, `changes`, `backends`, `members`, `clocks`, `upgrade`, `fleets` | `zones`: the history. `power`: a late answer |
+| 0462bb9 | 1 | `zones`, `damage` | |
+| 0462bb9 | 2 | `partitions`, `gray`, `upgrade` | |
+| 5dad7b7 | 2 | | `power` and `fleets`: late answers |
+
+The 18 runs hold 1,200,057 acknowledged appended writes, 308,606 answered document writes, 492 writes that got a 500, 186,162 gets, 594 swaps,
+474 switch orders and 309 faults. **No write was lost, doubled or reordered, and no get or search was wrong.**
+
+- **A lost metadata member was not in the history,** five times of five. Members that wait for another have no leader, so they are told directly, and that path wrote no
+  line. 0462bb9 writes it once there is a leader. `HealthTest` failed without that. If the node that took the order dies first, the line is still lost.
+- **Eight answers were late.** Two appends got their 503 after 2.36 and 2.55 s. Six requests without a key passed their hold by over 0.4 s, such as 0.85 s for a hold of 0.3.
+  They came while many nodes were starting or had just started, with the cores 97 to 100% busy. That CPU is the cause is inferred from those figures alone. They are not mended.
+- **`cut-off-writer` and `cut-off-leader` still fail** at 0462bb9: their shards took no write for the whole 60 s. Nothing was lost.
+- A metadata member stops when its disk is full, as the manual says. Both runs of `gray` saw it.
+
+**Not checked:** the Java client, the meaning of queries, unreadable sectors, plans' guards, expired producers, `set retention`, upgrades from 0.1.0, bounded memory, and anything at full size.
 
 ## The review
 

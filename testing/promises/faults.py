@@ -157,6 +157,8 @@ def damage_files(rng, node):
     """Spoils a few files of a stopped node, and says how. The files at the top, its label and its copy, are spared."""
     files = sorted(path for path in node.data.glob("*/**/*") if path.is_file() and path.stat().st_size)
     chosen, how = rng.sample(files, min(len(files), 6)), rng.choice(["flipped", "zeroed", "missing", "swapped"])
+    if how == "swapped" and len(chosen) < 2:
+        how = "missing"
     contents = [path.read_bytes() for path in chosen]
     for path, own, other in zip(chosen, contents, reversed(contents)):
         at = rng.randrange(len(own))
