@@ -11,7 +11,7 @@ At `b3f4009` one flipped byte and one empty disk made a takeover drop 200 acknow
 | **Scan the whole file for blocks that pass their checksums** | One mechanism for every kind, at start-up and later | A file is read whole for one bad byte. A recycled file's old blocks come back as duplicates after a crash |
 
 The search could take bytes inside a damaged block for a block, if a writer had put a well-formed one there. That needs the right to write, and
-damage to that very block. It was accepted.
+damage to that very block. It was accepted, [wrongly](readings/brokers.md).
 
 A damaged file is kept until the whole broker lacks nothing. Keeping it only for its own blocks was rejected: a file that cannot be read at all does
 not say which those are.

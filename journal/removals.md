@@ -24,7 +24,7 @@ If a writer and two of its brokers are gone, nobody can know whether the third m
 | Always go on | A third broker that was down or cut off can be far behind, and its positions would be given again |
 | **Go on only if the third has run throughout and shows no gap** | If it was cut off just before, positions are given again. The command says so |
 
-Two disks that come back empty, with no order from an operator, make the shard wait.
+It was [made stricter](readings/brokers.md#two-holders-declared-lost) later. Two disks that come back empty, with no order from an operator, make the shard wait.
 
 ## Tests
 
