@@ -104,23 +104,24 @@ class BrokerRetirementTest {
         TestAppender writer = scene.written(3);
         scene.appendExceptTo(writer, "C").stopMatching();
         scene.appendExceptTo(writer, "");
+        loseAllButC();
+
+        assertThatThrownBy(() -> scene.world.await(scene.loglet("S", SEGMENT).findTail()))
+                .hasMessageContainingAll("a sound copy of offset 3", "A is lost", "B is lost", "C never had it");
+    }
+
+    private void loseAllButC() {
         scene.client("W").kill();
         add("D");
         lose("A");
         lose("B");
-
-        assertThatThrownBy(() -> scene.world.await(scene.loglet("S", SEGMENT).findTail()))
-                .hasMessageContainingAll("a sound copy of offset 3", "A is lost", "B is lost", "C never had it");
     }
 
     /** The writer's last block reaches only A and B, which are then lost with it. */
     private void loseAllButCWhichMissedTheLastBlock(TestAppender writer) {
         scene.appendExceptTo(writer, "C");
         assertThat(writer.allDurable()).isTrue();
-        scene.client("W").kill();
-        add("D");
-        lose("A");
-        lose("B");
+        loseAllButC();
     }
 
     private void assertWaitsBecauseCFellBehind() {
@@ -160,10 +161,7 @@ class BrokerRetirementTest {
         scene.runMillis(4000);
         cut.lift();
         scene.runMillis(2000);
-        scene.client("W").kill();
-        add("D");
-        lose("A");
-        lose("B");
+        loseAllButC();
         assertWaitsBecauseCFellBehind();
     }
 
@@ -174,10 +172,7 @@ class BrokerRetirementTest {
         scene.runMillis(1000);
         writer.appendBlocks(1);
         scene.runMillis(20);
-        scene.client("W").kill();
-        add("D");
-        lose("A");
-        lose("B");
+        loseAllButC();
         assertWaitsBecauseCFellBehind();
     }
 
