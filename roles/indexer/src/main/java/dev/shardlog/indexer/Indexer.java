@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.Partition;
 import dev.shardlog.query.RejectionMessages;
@@ -65,13 +66,16 @@ public final class Indexer {
                 bucket,
                 folders,
                 new PageCache(tuning.cacheBytes()),
+                new TieHashes(),
                 new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
                 loop.worker("chores"));
         this.presence = presence;
         this.searches = new Searches(
-                new SearchWorkers(loop, tuning.searchLanes(), () -> behind), new SearchMemory(tuning.searchBytes()));
+                new SearchWorkers(loop, tuning.searchLanes(), () -> behind),
+                new SearchMemory(tuning.searchBytes()),
+                around.ties());
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> holding(get.shard()).replica().get(get));

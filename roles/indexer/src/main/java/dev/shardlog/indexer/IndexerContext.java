@@ -4,6 +4,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 
@@ -20,6 +21,7 @@ record IndexerContext(
         Bucket bucket,
         IndexFolders folders,
         PageCache pages,
+        TieHashes ties,
         FieldMemory fields,
         IndexerTuning tuning,
         Mappings mappings,

@@ -267,6 +267,7 @@ final class Recovery {
                     state.settings().id(),
                     partition,
                     around.folders().newMergeScheduler(),
+                    around.ties(),
                     bufferBytes,
                     around.fields().mostFieldsInMerge());
             return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes), passedOver);

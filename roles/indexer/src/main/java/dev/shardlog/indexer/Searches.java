@@ -5,6 +5,7 @@ import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.SegmentWorkers;
 import dev.shardlog.index.search.Translator;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
@@ -37,11 +38,11 @@ final class Searches {
     private final Finder finder;
     private final SearchMemory memory;
 
-    Searches(SearchWorkers lanes, SearchMemory memory) {
+    Searches(SearchWorkers lanes, SearchMemory memory, TieHashes ties) {
         this.memory = memory;
         this.lanes = lanes;
-        this.finder =
-                new Finder(new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD));
+        this.finder = new Finder(
+                new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD), ties);
     }
 
     /** @param replicas gives them once they can answer */

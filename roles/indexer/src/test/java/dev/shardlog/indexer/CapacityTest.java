@@ -9,6 +9,7 @@ import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -131,7 +132,8 @@ class CapacityTest {
                 Write.upsert("b", "refused", "{}"));
         for (int restartAt = 0; restartAt < writes.size(); restartAt++) {
             CheckedFolder folder = new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20));
-            IndexStore store = new IndexStore(folder, "test", partition, new SerialMergeScheduler(), 1 << 20, 1 << 20);
+            IndexStore store = new IndexStore(
+                    folder, "test", partition, new SerialMergeScheduler(), new TieHashes(), 1 << 20, 1 << 20);
             Applier applier = new Applier(partition, store, mappings, 1 << 20, 2);
             for (int position = 0; position < writes.size(); position++) {
                 if (position == restartAt) {

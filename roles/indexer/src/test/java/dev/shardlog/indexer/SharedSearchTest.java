@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.SegmentWorkers;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Search;
@@ -57,8 +58,8 @@ class SharedSearchTest {
                 IndexReader partitions = openPartitions()) {
             assertThat(partitions.leaves()).hasSizeGreaterThan(10);
             assertThat(partitions.hasDeletions()).isTrue();
-            Finder alone = new Finder(new SegmentWorkers(task -> {}, 1, 1));
-            Finder shared = new Finder(new SegmentWorkers(threads, 4, 1));
+            Finder alone = new Finder(new SegmentWorkers(task -> {}, 1, 1), new TieHashes());
+            Finder shared = new Finder(new SegmentWorkers(threads, 4, 1), new TieHashes());
             for (String query : QUERIES) {
                 for (String options : OPTIONS) {
                     rig.search("shop", ("{'query':" + query + "," + options + "}").replace('\'', '"'));

@@ -9,6 +9,7 @@ import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.RefreshBatch;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.Partition;
 import java.io.IOException;
 import java.util.List;
@@ -41,6 +42,7 @@ class StoreTest {
                 "test",
                 Partition.all(new Rig(1, 1, 1).state).getFirst(),
                 new SerialMergeScheduler(),
+                new TieHashes(),
                 1 << 20,
                 1 << 20);
         RefreshBatch.Change change = new RefreshBatch.Change(

@@ -1,5 +1,6 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
@@ -15,9 +16,10 @@ public final class Finder {
     private final SegmentWorkers workers;
     private final LiveCounts counts = new LiveCounts();
     private final TermKeys termKeys = new TermKeys();
-    private final TieHashes ties = new TieHashes();
+    private final TieHashes ties;
 
-    public Finder(SegmentWorkers workers) {
+    public Finder(SegmentWorkers workers, TieHashes ties) {
+        this.ties = ties;
         this.workers = workers;
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.index.search;
 
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Query.Best;
@@ -78,6 +79,8 @@ final class HitFinder {
             for (ScoreDoc hit : top.scoreDocs) {
                 hit.score = (Float) ((FieldDoc) hit).fields[0];
             }
+        } else if (search.scored() && !scoresDiffer) {
+            scoreAlike(top.scoreDocs, query);
         } else if (search.scored()) {
             TopFieldCollector.populateScores(top.scoreDocs, searcher, query);
         }
@@ -89,6 +92,20 @@ final class HitFinder {
                 top.totalHits.relation() == TotalHits.Relation.EQUAL_TO,
                 best.length == 0 ? 0 : best[0].score,
                 fetch(top.scoreDocs));
+    }
+
+    /** Scoring a hit runs the query again in its segment, which can cost half as much as finding it did. */
+    private void scoreAlike(ScoreDoc[] hits, Query query) throws IOException {
+        boolean onlyFilters =
+                query instanceof BooleanQuery bool && bool.clauses().stream().noneMatch(BooleanClause::isScoring);
+        float score = 0;
+        if (!onlyFilters && hits.length > 0) {
+            TopFieldCollector.populateScores(new ScoreDoc[] {hits[0]}, searcher, query);
+            score = hits[0].score;
+        }
+        for (ScoreDoc hit : hits) {
+            hit.score = score;
+        }
     }
 
     /** False if every match is sure to have the same score, so that only the order of ties counts. */

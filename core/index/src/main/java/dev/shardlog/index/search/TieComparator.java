@@ -3,6 +3,7 @@ package dev.shardlog.index.search;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.store.Schema;
+import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.model.TieOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;

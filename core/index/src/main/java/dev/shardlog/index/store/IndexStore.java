@@ -83,6 +83,7 @@ public final class IndexStore {
             String clusterId,
             Partition partition,
             MergeScheduler merges,
+            TieHashes ties,
             long bufferBytes,
             long mostFieldsInMerge)
             throws IOException {
@@ -107,7 +108,11 @@ public final class IndexStore {
                         .setIndexDeletionPolicy(pins)
                         .setMergePolicy(LiveFields.keptBy(wideMerges))
                         .setMergeScheduler(merges)
-                        .setMergedSegmentWarmer(filters::of)
+                        .setMergedSegmentWarmer(merged -> {
+                            filters.of(merged);
+                            // Every search would wait while the first one read the keys of a large segment.
+                            ties.of(merged);
+                        })
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setCommitOnClose(false)
                         .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));

@@ -1,6 +1,5 @@
-package dev.shardlog.index.search;
+package dev.shardlog.index.store;
 
-import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.TieOrder;
 import java.io.IOException;
 import java.util.Arrays;
@@ -16,16 +15,16 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link TieOrder#hash} of every document, 4 bytes each. A segment's are taken from its keys when a search first needs
- * them, so writes pay nothing. Any thread may call.
+ * The {@link TieOrder#hash} of every document, 4 bytes each. A segment's are taken from its keys: by the merge that
+ * makes it, or else when a search first needs them. Any thread may call.
  */
-final class TieHashes {
+public final class TieHashes {
     private static final int BLOCK = 64;
 
     private final Map<IndexReader.CacheKey, Slot> bySegment = new ConcurrentHashMap<>();
 
     /** One segment's hashes. */
-    static final class Table {
+    public static final class Table {
         private final int[] hashes;
         private final int[] leastInBlock;
 
@@ -49,12 +48,12 @@ final class TieHashes {
             }
         }
 
-        int of(int doc) {
+        public int of(int doc) {
             return hashes[doc];
         }
 
         /** The first document from this one on whose hash is at most {@code most}. */
-        int next(int from, int most) {
+        public int next(int from, int most) {
             int doc = from;
             while (doc < hashes.length) {
                 if (leastInBlock[doc / BLOCK] > most) {
@@ -81,7 +80,7 @@ final class TieHashes {
         }
     }
 
-    Table of(LeafReader segment) throws IOException {
+    public Table of(LeafReader segment) throws IOException {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
         return bySegment
                 .computeIfAbsent(core.getKey(), first -> {
