@@ -47,6 +47,8 @@ final class Shop {
     private final OddUser odd;
     private boolean open = true;
     private int generation;
+    
+    /** How many requests may have deleted the scratch index. */
     private int deletions;
 
     /** The cluster must be green. */
@@ -82,7 +84,10 @@ final class Shop {
         repeat(1000, this::swap);
         repeat(1500, done -> {
             deletions++;
-            http.send("DELETE /" + SCRATCH, "", answer -> done.run());
+            http.send("DELETE /" + SCRATCH, "", answer -> {
+                deletions -= answer.status() == 404 || answer.status() == 502 ? 1 : 0;
+                done.run();
+            });
         });
     }
 

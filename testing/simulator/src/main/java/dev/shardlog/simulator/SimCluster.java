@@ -165,7 +165,7 @@ public final class SimCluster {
         switch (role) {
             case METADATA -> parts.startMetadata(members);
             case COORDINATOR -> parts.startCoordinator();
-            case WRITER -> parts.startWriter(servesHttp ? 1 << 20 : 64 << 10);
+            case WRITER -> parts.startWriter(servesHttp ? 16 : 1);
             case BROKER -> parts.startBroker(backend);
             case OBJECT_LOG -> parts.startObjectLog(strayBuckets.getOrDefault(name, bucket), backend);
             case INDEXER -> parts.startIndexer(bucket);

@@ -81,13 +81,14 @@ final class SimRoles {
     /**
      * It is small enough that a short run rolls segments, takes checkpoints, fills queues and misses the cache.
      *
-     * @param queueBytes at least twice the largest request, as on a real writer
+     * @param room how many times larger its queues and producer tables are. Those behind gateways must hold two of the
+     *     largest request, and every gateway's producers, as on a real writer
      */
-    void startWriter(long queueBytes) {
+    void startWriter(int room) {
         WriterTuning tuning = new WriterTuning(
-                new LogTuning(48, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
+                new LogTuning(48 * room, Duration.ofDays(1), 8192, 4096, 1 << 10, 1 << 10),
                 Duration.ofNanos(500_000),
-                queueBytes,
+                (64L << 10) * room,
                 4 << 10,
                 6000,
                 32 << 10,
