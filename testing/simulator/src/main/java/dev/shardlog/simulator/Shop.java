@@ -47,7 +47,7 @@ final class Shop {
     private final OddUser odd;
     private boolean open = true;
     private int generation;
-    
+
     /** How many requests may have deleted the scratch index. */
     private int deletions;
 
