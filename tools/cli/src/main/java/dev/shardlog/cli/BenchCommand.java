@@ -6,7 +6,7 @@ import dev.shardlog.bench.Report;
 import dev.shardlog.bench.ReportPage;
 import dev.shardlog.bench.Run;
 import dev.shardlog.bench.Site;
-import dev.shardlog.bench.load.MadeUpCatalog;
+import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
 import dev.shardlog.cli.common.CliCommand;
@@ -84,7 +84,7 @@ final class BenchCommand extends CliCommand {
                 ? Site.running(access.urls(), access.token(), access.trust())
                 : Site.start(scenario, dir, port, randomFaults)) {
             Run.Options options = new Run.Options(randomFaults, !noCleanupWait);
-            report = Run.execute(scenario, new MadeUpCatalog(scenario.seed()), site, options, out::println);
+            report = Run.execute(scenario, Catalog.of(scenario), site, options, out::println);
         }
         if (json != null) {
             Files.writeString(json, report.json());
@@ -105,7 +105,7 @@ final class BenchCommand extends CliCommand {
         Files.write(saved, new byte[0]);
         Findings findings;
         try (Site site = Site.running(access.urls(), access.token(), access.trust())) {
-            findings = Run.executePart(scenario, share, new MadeUpCatalog(scenario.seed()), site, out::println);
+            findings = Run.executePart(scenario, share, Catalog.of(scenario), site, out::println);
         }
         findings.write(saved);
         out.println("\nThis part alone; give " + saved + " and the others to bench-merge:");

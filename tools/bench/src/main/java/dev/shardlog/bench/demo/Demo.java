@@ -4,7 +4,7 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Report;
 import dev.shardlog.bench.Run;
 import dev.shardlog.bench.Site;
-import dev.shardlog.bench.load.Catalog;
+import dev.shardlog.bench.load.SimpleCatalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
 import dev.shardlog.bench.timeline.Switches;
@@ -51,11 +51,11 @@ public final class Demo {
              "timeline": [{"id": "there", "at_s": 12, "action": "switch", "to": "objects"},
                           {"id": "back", "at_s": 23, "action": "switch", "to": "brokers"}]}""";
 
-    private final Catalog catalog;
+    private final SimpleCatalog catalog;
     private final int products;
     private final PrintWriter out;
 
-    private Demo(Catalog catalog, int products, PrintWriter out) {
+    private Demo(SimpleCatalog catalog, int products, PrintWriter out) {
         this.catalog = catalog;
         this.products = products;
         this.out = out;

@@ -1,7 +1,7 @@
 package dev.shardlog.bench.demo;
 
-import dev.shardlog.bench.load.Catalog;
-import dev.shardlog.bench.load.MadeUpCatalog;
+import dev.shardlog.bench.load.SimpleCatalog;
+import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.client.api.ApiJson;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Somebody's own products. Each keeps its fields, and gets a title, a price and a stock count if it lacks them. */
-final class GivenCatalog implements Catalog {
+final class GivenCatalog extends SimpleCatalog {
     private final List<String> ids = new ArrayList<>();
     private final List<Double> prices = new ArrayList<>();
     private final List<byte[]> documents = new ArrayList<>();
@@ -66,22 +66,22 @@ final class GivenCatalog implements Catalog {
     }
 
     @Override
-    public byte[] document(int product, int bytes, RandomGenerator random) {
+    public byte[] document(int product, Scenario.Size size, RandomGenerator random) {
         return documents.get(product);
     }
 
     @Override
-    public int cents(int product, RandomGenerator random) {
+    protected int cents(int product, RandomGenerator random) {
         return (int) Math.max(0, prices.get(product) * random.nextDouble(80, 110));
     }
 
     @Override
     public String mappings() {
-        return "{\"properties\": {\"title\": {\"type\": \"text\"}, " + MadeUpCatalog.COMMON_FIELDS + "}}";
+        return "{\"properties\": {\"title\": {\"type\": \"text\"}, " + COMMON_FIELDS + "}}";
     }
 
     @Override
-    public String inCategory(RandomGenerator random) {
+    protected String inCategory(RandomGenerator random) {
         return categories.isEmpty()
                 ? "{\"match_all\": {}}"
                 : "{\"match\": {\"category\": "

@@ -1,26 +1,36 @@
 package dev.shardlog.bench.load;
 
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.SearchKind;
 import java.util.random.RandomGenerator;
 
 /** The products that a run writes and searches, numbered from 0. Any thread may call. */
 public interface Catalog {
+    /** A new catalog of the kind that a scenario asks for. It serves one run. */
+    static Catalog of(Scenario scenario) {
+        Scenario.Products spec = scenario.catalog();
+        return spec == null
+                ? new MadeUpCatalog(scenario.seed())
+                : new RetailCatalog(scenario.seed(), scenario.keys().count(), spec.sameTextFraction());
+    }
+
     /** There is a product for every number below this. */
     int size();
 
     String id(int product);
 
-    /** A whole document, with a {@code price} and a {@code stock}. It has about {@code bytes} if it is made up. */
-    byte[] document(int product, int bytes, RandomGenerator random);
-
-    /** A new price for a product. */
-    int cents(int product, RandomGenerator random);
-
     /** The {@code mappings} of the index, as JSON. */
     String mappings();
 
-    /** A {@code query} clause for one category. */
-    String inCategory(RandomGenerator random);
+    /** A whole document, with a {@code price} and a {@code stock}. Only one that is made up heeds the size. */
+    byte[] document(int product, Scenario.Size size, RandomGenerator random);
 
-    /** Two words to look for in titles. */
-    String words(RandomGenerator random);
+    /** The document of a {@code set}, with a new price. */
+    byte[] priceChange(int product, int bytes, RandomGenerator random);
+
+    /** What an {@code add} adds to the stock. */
+    int stockChange(int product, RandomGenerator random);
+
+    /** The body of a search. */
+    String search(SearchKind kind, RandomGenerator random);
 }

@@ -44,7 +44,15 @@ final class Fields {
     }
 
     Fields price(int cents) {
-        return number(cents / 100).raw('.').number(cents / 10 % 10).number(cents % 10);
+        return number(cents / 100).raw('.').twoDigits(cents % 100);
+    }
+
+    Fields twoDigits(int value) {
+        return number(value / 10).number(value % 10);
+    }
+
+    int size() {
+        return size;
     }
 
     /** Fills the string that has been opened, so that the object reaches its size, and closes both. */
@@ -69,7 +77,7 @@ final class Fields {
         }
     }
 
-    private byte[] finish() {
+    byte[] finish() {
         return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.bench.scenario.Scenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -9,13 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Products with a price, a stock count, one of 500 categories, an eight-word title, and filler that is not indexed. */
-public final class MadeUpCatalog implements Catalog {
-    /** The fields that every run writes, whatever its catalog. */
-    public static final String COMMON_FIELDS = """
-            "price": {"type": "double"}, "stock": {"type": "long"}, "probe": {"type": "long"},
-            "filler": {"type": "keyword", "index": false, "doc_values": false},
-            "note": {"type": "keyword", "index": false, "doc_values": false}""";
-
+public final class MadeUpCatalog extends SimpleCatalog {
     private static final int CATEGORIES = 500;
     private static final int TITLE_WORDS = 8;
     private static final int VOCABULARY = 20_000;
@@ -24,7 +19,6 @@ public final class MadeUpCatalog implements Catalog {
                     + " wallet cotton towel copper pan garden chair wireless headphones ceramic mug travel backpack"
                     + " bamboo shelf linen shirt running shoes coffee grinder desk fan")
             .split(" ", -1));
-    private static final byte[] PRICE = "{\"price\":".getBytes(UTF_8);
     private static final byte[] STOCK = ",\"stock\":".getBytes(UTF_8);
     private static final byte[] CATEGORY = ",\"category\":\"c".getBytes(UTF_8);
     private static final byte[] TITLE = "\",\"title\":\"".getBytes(UTF_8);
@@ -55,8 +49,8 @@ public final class MadeUpCatalog implements Catalog {
     }
 
     @Override
-    public byte[] document(int product, int bytes, RandomGenerator random) {
-        Fields fields = new Fields(bytes).raw(PRICE).price(cents(product, random));
+    public byte[] document(int product, Scenario.Size size, RandomGenerator random) {
+        Fields fields = new Fields(size.draw(random)).raw(PRICE).price(cents(product, random));
         fields.raw(STOCK).number(random.nextInt(100));
         fields.raw(CATEGORY).number(random.nextInt(CATEGORIES));
         fields.raw(TITLE).raw(word(random));
@@ -67,7 +61,7 @@ public final class MadeUpCatalog implements Catalog {
     }
 
     @Override
-    public int cents(int product, RandomGenerator random) {
+    protected int cents(int product, RandomGenerator random) {
         return random.nextInt(100, 50_000);
     }
 
@@ -78,7 +72,7 @@ public final class MadeUpCatalog implements Catalog {
     }
 
     @Override
-    public String inCategory(RandomGenerator random) {
+    protected String inCategory(RandomGenerator random) {
         return "{\"term\": {\"category\": \"c" + random.nextInt(CATEGORIES) + "\"}}";
     }
 

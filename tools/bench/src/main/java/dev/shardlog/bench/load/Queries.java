@@ -4,9 +4,9 @@ import dev.shardlog.bench.Calls;
 import dev.shardlog.bench.Stage;
 import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.SearchKind;
 import dev.shardlog.bench.verdict.HashedDocument;
 import dev.shardlog.bench.verdict.Replay;
-import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
-import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +30,7 @@ public final class Queries {
     private static final double PROBE_POLL_S = 0.05;
     private static final int PROBES_PER_POLL = 2_000;
     private static final double PROBE_PATIENCE_S = 60;
+    private static final List<SearchKind> SEARCHES = List.of(SearchKind.values());
 
     private record Probe(int shard, double dueS) {}
 
@@ -81,7 +81,9 @@ public final class Queries {
     private void ask(Scenario.Queries spec) throws InterruptedException {
         SplittableRandom random = stage.random("queries");
         Scenario.QueryMix mix = spec.mix();
-        Weighted kinds = new Weighted(DoubleStream.of(mix.get(), mix.readOwnWrite(), mix.filter(), mix.text()));
+        Weighted kinds = new Weighted(DoubleStream.concat(
+                DoubleStream.of(mix.get(), mix.readOwnWrite()),
+                SEARCHES.stream().mapToDouble(mix::share)));
         Catalog catalog = stage.workload().catalog();
         double endS = stage.scenario().durationS();
         for (double nextS = spec.rate().next(0, endS, 1, random);
@@ -91,7 +93,8 @@ public final class Queries {
             Workload.Drawn write =
                     stage.workload().draw(Op.SET, stage.workload().aim(dueS, random), random);
             int kind = kinds.draw(random);
-            String search = kind == 2 ? filter(catalog, random) : text(catalog.words(random));
+            // A get draws a search too: leaving that out would change the load that each seed stands for.
+            String search = catalog.search(kind <= 1 ? SearchKind.TEXT : SEARCHES.get(kind - 2), random);
             if (!stage.part().has(write.shard())) {
                 continue;
             }
@@ -147,17 +150,6 @@ public final class Queries {
         if (firstFailure.isEmpty()) {
             firstFailure = cause;
         }
-    }
-
-    private static String filter(Catalog catalog, RandomGenerator random) {
-        int lowest = random.nextInt(1, 400);
-        return "{\"size\": 20, \"query\": {\"bool\": {\"filter\": [" + catalog.inCategory(random)
-                + ", {\"range\": {\"price\": {\"gte\": " + lowest + ", \"lt\": " + (lowest + 100)
-                + "}}}, {\"range\": {\"stock\": {\"gt\": 0}}}]}}}";
-    }
-
-    private static String text(String words) {
-        return "{\"size\": 20, \"query\": {\"match\": {\"title\": " + ApiJson.MAPPER.writeValueAsString(words) + "}}}";
     }
 
     private void sendProbes() throws InterruptedException {

@@ -29,9 +29,7 @@ public final class Workload {
 
     private static final List<Op> OPS = List.of(Op.UPSERT, Op.SET, Op.ADD, Op.DELETE);
     private static final Scenario.Size SMALL = new Scenario.Size(100, 0, 100, 100);
-    private static final byte[] PRICE = "{\"price\":".getBytes(UTF_8);
     private static final byte[] STOCK = "{\"stock\":".getBytes(UTF_8);
-    private static final byte[] NOTE = ",\"note\":\"".getBytes(UTF_8);
 
     private final Scenario scenario;
     private final Catalog catalog;
@@ -129,14 +127,11 @@ public final class Workload {
         int product = products[shard][rank];
         String id = catalog.id(product);
         Write write = switch (op) {
-            case UPSERT -> Write.of(op, index, id, catalog.document(product, size(op, random), random));
-            case SET -> {
-                Fields fields = new Fields(size(op, random)).raw(PRICE).price(catalog.cents(product, random));
-                yield Write.of(op, index, id, fields.raw(NOTE).fill(random));
-            }
+            case UPSERT -> Write.of(op, index, id, catalog.document(product, size(op), random));
+            case SET -> Write.of(op, index, id, catalog.priceChange(product, size(op).draw(random), random));
             case ADD -> {
-                int change = random.nextInt(8) == 0 ? random.nextInt(5, 25) : -random.nextInt(1, 4);
-                Fields fields = new Fields(size(op, random)).raw(STOCK).number(change);
+                int change = catalog.stockChange(product, random);
+                Fields fields = new Fields(size(op).draw(random)).raw(STOCK).number(change);
                 yield Write.of(op, index, id, fields.pad());
             }
             case DELETE -> Write.delete(index, id);
@@ -167,11 +162,8 @@ public final class Workload {
         return write(op, shard, keyRanks.draw(products[shard].length, random), random);
     }
 
-    private int size(Op op, RandomGenerator random) {
-        Scenario.Size size = sizes.getOrDefault(op, SMALL);
-        double bytes =
-                size.sigma() == 0 ? size.median() : size.median() * Math.exp(size.sigma() * random.nextGaussian());
-        return (int) Math.clamp(bytes, size.min(), size.max());
+    private Scenario.Size size(Op op) {
+        return sizes.getOrDefault(op, SMALL);
     }
 
     /** Sorts the first {@code count} products into their shards. A shard left with none takes a later one. */

@@ -1,7 +1,10 @@
 package dev.shardlog.bench.scenario;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** What a check may limit. */
 public enum Metric {
@@ -22,6 +25,13 @@ public enum Metric {
     OBJECT_GETS_PER_S,
     WRITES_PER_CORE_S,
     UNCOLLECTED_FRACTION;
+
+    @JsonCreator
+    static Metric labelled(String label) {
+        List<String> labels = Stream.of(values()).map(Metric::label).toList();
+        Rules.that(labels.contains(label), "there is no metric '" + label + "'; a check may name " + labels);
+        return values()[labels.indexOf(label)];
+    }
 
     @JsonValue
     public String label() {

@@ -6,6 +6,7 @@ import dev.shardlog.protocol.Op;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A scenario file. Times are seconds after the preload, sizes are bytes, and rates are per second.
  *
  * @param cluster options of {@code up}, with {@code _} for {@code -}
+ * @param catalog null for products of random filler
  * @param sizes by operation
  */
 public record Scenario(
@@ -23,6 +25,7 @@ public record Scenario(
         @Nullable ObjectStore objectStore,
         Curve rate,
         Keys keys,
+        @Nullable Products catalog,
         Map<String, Size> sizes,
         List<Producers> producers,
         @Nullable Queries queries,
@@ -50,6 +53,11 @@ public record Scenario(
                         "sizes has no '" + op.getKey() + "', which producers '" + group.name() + "' send");
             }
         }
+        Rules.that(
+                catalog != null
+                        || queries == null
+                        || queries.mix().sorted() + queries.mix().facets() == 0,
+                "sorted and facets queries need the retail catalog");
         Rules.distinct(consumers.stream().map(Reader::name).toList(), "consumer");
         Rules.distinct(timeline.stream().map(Event::id).toList(), "event");
         Rules.references(timeline, checks);
@@ -92,6 +100,14 @@ public record Scenario(
         }
     }
 
+    /** The retail catalog. {@code sameTextFraction} of its upserts change only what a set or an add could. */
+    public record Products(String kind, double sameTextFraction) {
+        public Products {
+            Rules.that("retail".equals(kind), "kind must be retail");
+            Rules.fraction(sameTextFraction, "same_text_fraction");
+        }
+    }
+
     /** For a while, a share of all writes goes to a few keys of a few shards. */
     public record Hot(double fromS, double toS, Shards shards, int keysPerShard, double share) {
         public Hot {
@@ -120,6 +136,10 @@ public record Scenario(
             Rules.that(
                     min >= 0 && min <= max && max > 0 && max <= Limits.DOCUMENT_BYTES,
                     "a size needs 0 <= min <= max <= " + Limits.DOCUMENT_BYTES);
+        }
+
+        public int draw(RandomGenerator random) {
+            return (int) Math.clamp(sigma == 0 ? median : median * Math.exp(sigma * random.nextGaussian()), min, max);
         }
     }
 
@@ -165,9 +185,18 @@ public record Scenario(
         }
     }
 
-    public record QueryMix(double get, double readOwnWrite, double filter, double text) {
+    public record QueryMix(double get, double readOwnWrite, double filter, double text, double sorted, double facets) {
         public QueryMix {
-            Rules.sumToOne(List.of(get, readOwnWrite, filter, text), "the mix");
+            Rules.sumToOne(List.of(get, readOwnWrite, filter, text, sorted, facets), "the mix");
+        }
+
+        public double share(SearchKind kind) {
+            return switch (kind) {
+                case FILTER -> filter;
+                case TEXT -> text;
+                case SORTED -> sorted;
+                case FACETS -> facets;
+            };
         }
     }
 

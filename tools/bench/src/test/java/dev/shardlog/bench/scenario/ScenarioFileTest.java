@@ -57,6 +57,9 @@ class ScenarioFileTest {
             keys=null | keys is required
             rate=[[5, 1], [4, 1]] | must not fall
             checks.0.metric=speed | checks[0].metric
+            checks.0.metric=monthly_dollars | there is no metric 'monthly_dollars'
+            catalog.kind=books | catalog: kind must be retail
+            queries.mix={"facets": 1} | need the retail catalog
             checks.0.event=never | no timeline event 'never'
             timeline.0={"id": "x", "action": "pause", "role": "cook", "pick": "all"} | is not all or one of
             timeline.0={"id": "x", "action": "pause", "role": "writer", "pick": {"oldest": 1}} | is not "all"

@@ -1,0 +1,193 @@
+package dev.shardlog.bench.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.SearchKind;
+import dev.shardlog.bench.verdict.Hashes;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A large shop's products and searches, with the distributions that the manual's page on scenarios lists.
+ *
+ * <p>It keeps one number for each product: {@code edition * STOCK_LEVELS + level}. The text follows from the edition,
+ * so an upsert can repeat it. The stock goes round a ring of levels, from 85 in stock down to 14 on back order, and then
+ * a delivery comes. Every level is as likely as any other, so 85% are in stock however long a run lasts.
+ */
+final class RetailCatalog implements Catalog {
+    private static final String MAPPINGS = """
+            {"properties": {
+              "title": {"type": "text"}, "description": {"type": "text"}, "brand": {"type": "keyword"},
+              "department": {"type": "keyword"}, "category": {"type": "keyword"},
+              "price": {"type": "double"}, "priced_at": {"type": "date"}, "availability": {"type": "keyword"},
+              "stock": {"type": "long"}, "probe": {"type": "long"},
+              "note": {"type": "keyword", "index": false, "doc_values": false}}}""";
+    private static final String FACETS = """
+            , "aggs": {"brands": {"terms": {"field": "brand", "size": 10}}, \
+            "categories": {"terms": {"field": "category", "size": 10}}, \
+            "prices": {"histogram": {"field": "price", "interval": 10}}}""";
+    private static final String IN_STOCK = "{\"range\": {\"stock\": {\"gt\": 0}}}";
+
+    private static final Zipf WORDS = new Zipf(500_000, 5);
+    private static final Zipf BRANDS = new Zipf(200_000, 10);
+    private static final Zipf DEPARTMENTS = new Zipf(30, 1);
+    private static final Zipf LEAVES = new Zipf(100, 5);
+    private static final Zipf SOUGHT_WORDS = new Zipf(20_000, 20);
+    private static final Weighted SOUGHT_WORD_COUNTS = new Weighted(DoubleStream.of(0, 5, 20, 30, 20, 15, 5, 3, 2));
+
+    private static final int STOCK_LEVELS = 100;
+    private static final int LOWEST_STOCK = -14;
+    private static final int EDITIONS = Integer.MAX_VALUE / STOCK_LEVELS;
+    /** Enough that every shard finds a product beyond the keys, if it has none among them. */
+    private static final int SPARE_PRODUCTS = 100_000;
+    /** About what follows the description. It is fixed, so that a longer price cannot shorten the text. */
+    private static final int TAIL_BYTES = 86;
+
+    private static final byte[] TITLE = bytes("{\"title\":\"");
+    private static final byte[] BRAND = bytes("\",\"brand\":\"");
+    private static final byte[] DEPARTMENT = bytes("\",\"department\":\"d");
+    private static final byte[] CATEGORY = bytes("\",\"category\":\"d");
+    private static final byte[] DESCRIPTION = bytes("\",\"description\":\"");
+    private static final byte[] STOCK = bytes("\",\"stock\":");
+    private static final byte[] PRICE = bytes("\"price\":");
+    private static final byte[] PRICED_AT = bytes(",\"priced_at\":\"2026-");
+    private static final byte[] AVAILABILITY = bytes("Z\",\"availability\":\"");
+    private static final byte[] NOTE = bytes("\",\"note\":\"");
+    private static final List<byte[]> AVAILABILITIES = Stream.of("online", "store", "both", "preorder")
+            .map(RetailCatalog::bytes)
+            .toList();
+
+    private final long seed;
+    private final double sameTextFraction;
+    private final AtomicIntegerArray states;
+
+    RetailCatalog(long seed, int keys, double sameTextFraction) {
+        this.seed = seed;
+        this.sameTextFraction = sameTextFraction;
+        this.states = new AtomicIntegerArray(Math.addExact(keys, SPARE_PRODUCTS));
+    }
+
+    @Override
+    public int size() {
+        return states.length();
+    }
+
+    @Override
+    public String id(int product) {
+        return "sku-" + product;
+    }
+
+    @Override
+    public String mappings() {
+        return MAPPINGS;
+    }
+
+    @Override
+    public byte[] document(int product, Scenario.Size size, RandomGenerator random) {
+        int step = random.nextDouble() < sameTextFraction ? 0 : 1;
+        int level = random.nextInt(STOCK_LEVELS);
+        int state = states.updateAndGet(product, old -> (old / STOCK_LEVELS + step) % EDITIONS * STOCK_LEVELS + level);
+        RandomGenerator edition = new SplittableRandom(Hashes.mix(Hashes.mix(seed, product), state / STOCK_LEVELS));
+        Fields fields = text(size.draw(edition), edition).raw(STOCK).number(LOWEST_STOCK + level);
+        return offer(fields.raw(','), random).raw('"').raw('}').finish();
+    }
+
+    @Override
+    public byte[] priceChange(int product, int bytes, RandomGenerator random) {
+        return offer(new Fields(bytes).raw('{'), random).raw(NOTE).fill(random);
+    }
+
+    @Override
+    public int stockChange(int product, RandomGenerator random) {
+        int sold = random.nextInt(1, 4);
+        int before = states.getAndUpdate(product, old -> old + change(old, sold));
+        return change(before, sold);
+    }
+
+    @Override
+    public String search(SearchKind kind, RandomGenerator random) {
+        String request = switch (kind) {
+            case TEXT -> match(random);
+            case FACETS -> match(random) + FACETS;
+            case FILTER -> filter(inCategory(random), IN_STOCK, priced(random));
+            case SORTED -> filter(inCategory(random), IN_STOCK) + ", \"sort\": [{\"price\": \"asc\"}]";
+        };
+        return "{\"size\": 20, \"track_total_hits\": true, \"query\": " + request + "}";
+    }
+
+    private static int change(int state, int sold) {
+        return state % STOCK_LEVELS < sold ? STOCK_LEVELS - sold : -sold;
+    }
+
+    /** All that no {@code set} or {@code add} changes. The last string is left open. */
+    private static Fields text(int bytes, RandomGenerator random) {
+        Fields fields = Words.append(new Fields(bytes).raw(TITLE), WORDS.draw(random));
+        for (int left = lognormal(16, 0.5, 3, 40, random) - 1; left > 0; left--) {
+            Words.append(fields.raw(' '), WORDS.draw(random));
+        }
+        Words.append(fields.raw(BRAND), BRANDS.draw(random));
+        int department = DEPARTMENTS.draw(random);
+        fields.raw(DEPARTMENT).number(department);
+        fields.raw(CATEGORY).number(department).raw('-').number(LEAVES.draw(random));
+        int start = fields.raw(DESCRIPTION).size();
+        while (fields.size() < bytes - TAIL_BYTES) {
+            Words.append(fields.size() == start ? fields : fields.raw(' '), WORDS.draw(random));
+        }
+        return fields;
+    }
+
+    /** The price, its date and the availability, whose string is left open. */
+    private static Fields offer(Fields fields, RandomGenerator random) {
+        fields.raw(PRICE).price(cents(random));
+        fields.raw(PRICED_AT).twoDigits(random.nextInt(1, 13)).raw('-').twoDigits(random.nextInt(1, 29));
+        fields.raw('T').twoDigits(random.nextInt(24));
+        fields.raw(':').twoDigits(random.nextInt(60)).raw(':').twoDigits(random.nextInt(60));
+        return fields.raw(AVAILABILITY).raw(AVAILABILITIES.get(random.nextInt(AVAILABILITIES.size())));
+    }
+
+    private static String match(RandomGenerator random) {
+        int count = SOUGHT_WORD_COUNTS.draw(random);
+        return IntStream.generate(() -> SOUGHT_WORDS.draw(random))
+                .distinct()
+                .limit(count)
+                .mapToObj(Words::spell)
+                .collect(Collectors.joining(" ", "{\"match\": {\"title\": \"", "\"}}"));
+    }
+
+    private static String filter(String... clauses) {
+        return "{\"bool\": {\"filter\": [" + String.join(", ", clauses) + "]}}";
+    }
+
+    private static String inCategory(RandomGenerator random) {
+        String department = "d" + DEPARTMENTS.draw(random);
+        return random.nextInt(10) == 0
+                ? "{\"term\": {\"department\": \"" + department + "\"}}"
+                : "{\"term\": {\"category\": \"" + department + "-" + LEAVES.draw(random) + "\"}}";
+    }
+
+    private static String priced(RandomGenerator random) {
+        long cents = cents(random);
+        return "{\"range\": {\"price\": {\"gte\": " + BigDecimal.valueOf(cents, 2) + ", \"lte\": "
+                + BigDecimal.valueOf(2 * cents, 2) + "}}}";
+    }
+
+    private static int cents(RandomGenerator random) {
+        return lognormal(2_300, 1, 100, 200_000, random);
+    }
+
+    private static int lognormal(double median, double sigma, int least, int most, RandomGenerator random) {
+        return Math.clamp(Math.round(median * Math.exp(sigma * random.nextGaussian())), least, most);
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
