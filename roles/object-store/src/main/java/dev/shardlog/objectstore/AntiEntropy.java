@@ -117,6 +117,8 @@ final class AntiEntropy {
         /** What this pass will have covered. It is fixed by the first pages, before anything is compared. */
         private long reach = -1;
 
+        private List<Standing> atStart = List.of();
+
         CompletableFuture<Done> compareAfter(String after) {
             Span span = new Span("", after, tuning.pageEntries());
             return peers.call(peers.self(), new StoreScan(recovering ? run : 0, span, null))
@@ -145,6 +147,7 @@ final class AntiEntropy {
             List<Standing> standings = pages.stream().map(Page::standing).toList();
             checkCanProceed(standings);
             if (reach < 0) {
+                atStart = standings;
                 clock = standings.stream().mapToLong(Standing::clock).max().orElseThrow();
                 reach = recovering
                         ? standings.stream().mapToLong(Standing::horizon).max().orElseThrow()
@@ -173,10 +176,6 @@ final class AntiEntropy {
             if (standings.stream().filter(Standing::blank).count() >= peers.quorum()) {
                 throw Failure.retryable("too many object stores have an empty disk, so the bucket was never created or"
                         + " has lost objects; restore a disk");
-            }
-            if (peers.count() == 1 && !local.unidentified().isEmpty()) {
-                throw Failure.retryable("there is no other copy of the damaged files " + local.unidentified()
-                        + "; restore them, or delete them to accept their loss");
             }
             if (!recovering && !standings.stream().allMatch(Standing::caughtUp)) {
                 throw Failure.retryable("a peer is catching up");
@@ -253,7 +252,37 @@ final class AntiEntropy {
                     .thenComposeAsync(tried -> copyAll(batches), loop);
         }
 
+        /** No key can be called absent while a damaged file may hold what was acknowledged. */
+        private void checkNoWriteIsUnknown() {
+            List<String> own = replica.reviewUnidentified(reach);
+            List<Standing> standings = new ArrayList<>(atStart);
+            standings.set(peers.self(), replica.standing());
+            if (peers.count() == 1 ? !own.isEmpty() : mayHideAnObject(standings)) {
+                throw Failure.retryable(
+                        "there is no sound copy of the damaged files " + (own.isEmpty() ? "of a peer" : own)
+                                + "; restore them, or delete them to accept their loss, and restart their node");
+            }
+        }
+
+        /**
+         * A file that no known entry explains is an unacknowledged put, unless there is a second such file or an empty disk.
+         * Where a horizon has been lost it may as well be of a deleted object, and is taken for that.
+         */
+        private boolean mayHideAnObject(List<Standing> standings) {
+            return standings.stream().allMatch(each -> each.blank() || each.horizon() > 0)
+                    && standings.stream()
+                            .flatMap(standing -> standing.unidentified().stream())
+                            .anyMatch(version -> standings.stream()
+                                            .filter(each -> each.blank()
+                                                    || each.unidentified().contains(version))
+                                            .count()
+                                    >= peers.quorum());
+        }
+
         CompletableFuture<Done> finish() {
+            if (recovering) {
+                checkNoWriteIsUnknown();
+            }
             return copyFailure != null
                     ? failedFuture(copyFailure)
                     : local.raiseHorizon(Math.min(reach, replica.settledFloor()));

@@ -7,6 +7,7 @@ import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +90,7 @@ final class DiskSpace {
 
     /** What the log may still fill, as last measured. Large puts are refused a little early, so that stretch is left out. */
     long usableBytes() {
-        return Math.max(0, freeBytes - reserveBytes - headroomBytes(freeBytes) - reserveBytes / 4);
+        return isFull() ? 0 : Math.max(0, freeBytes - reserveBytes - headroomBytes(freeBytes) - reserveBytes / 4);
     }
 
     boolean isFull() {
@@ -123,12 +124,12 @@ final class DiskSpace {
         }
     }
 
-    /** Writes tombstones, at the cost of the spare file if need be. It blocks. */
-    <T> T insist(Write<T> write) throws IOException {
+    /** Writes tombstones, at the cost of the spare file if need be. It blocks, on the janitor's thread. */
+    <T> T insist(Write<T> write, Janitor janitor) throws IOException {
         try {
             return write.run();
         } catch (Failure full) {
-            disk.delete(SPARE_FILE);
+            janitor.delete(List.of(SPARE_FILE));
             disk.syncFolder();
             hasSpare = false;
             return write.run();

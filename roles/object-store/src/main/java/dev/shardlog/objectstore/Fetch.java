@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -106,8 +107,8 @@ final class Fetch {
                 entry,
                 chunks,
                 remains.stream()
-                        .filter(each ->
-                                remains.size() == holders.size() || each.held() == null || entry.equals(each.held()))
+                        .filter(each -> remains.size() == holders.size() || !each.ofAnotherPut())
+                        .sorted(Comparator.comparing(Remains::ofAnotherPut))
                         .toList());
         if (bytes != null) {
             int from = request.offset() - chunks.offset();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The names of the files that a start finds, by kind. */
 record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
@@ -33,6 +34,20 @@ record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
             }
         }
         return new Folder(hasRootOrSpare, sheets, objects);
+    }
+
+    /**
+     * Opens a file that is on no list, and renames it if it is misplaced. A misdirected write can put one file's header on
+     * another, so a header in an odd place proves nothing alone. It blocks.
+     */
+    static @Nullable ObjectFile openUnlisted(Disk disk, Janitor janitor, String name) throws IOException {
+        ObjectFile file = ObjectFile.open(disk, name);
+        if (file == null || file.header().entries().isEmpty()) {
+            return null;
+        }
+        return ObjectFile.versionOf(name) == file.header().entries().getFirst().version()
+                ? file
+                : janitor.moveIfMisplaced(name, List.of());
     }
 
     /** A disk that has lost only its root is not empty. */

@@ -42,6 +42,9 @@ final class LocalObjects {
     private static final int LANES = 4;
     private static final int PAGES_PER_SHEET = 4;
 
+    /** A lost root may have held the only trace of the newest versions. An old disk could bring them back, so skip them. */
+    private static final long FORGOTTEN_VERSIONS = 1L << 36;
+
     /** A hollow copy has no file, and a tombstone has no item, since it soon goes. */
     private record Copy(KeyVersion entry, @Nullable HeldFile file, Inventory.@Nullable Item item) {}
 
@@ -86,35 +89,64 @@ final class LocalObjects {
                 index(inventory.add(hint), true);
             }
         });
-        for (String name : unknown) {
-            ObjectFile file = openUnlisted(name);
-            if (file != null) {
+        loadUnlisted(unknown);
+        if (inventory.horizon() == 0 && (newestVersion > 0 || !hasCompleteInventory())) {
+            newestVersion += FORGOTTEN_VERSIONS;
+        }
+    }
+
+    private void loadUnlisted(Set<String> names) throws IOException {
+        List<ObjectFile> files = new ArrayList<>();
+        boolean namesAreTrue = true;
+        for (String name : names) {
+            ObjectFile file = Folder.openUnlisted(disk, janitor, name);
+            if (file == null) {
+                addHeadless(name);
+            } else {
+                files.add(file);
+            }
+            namesAreTrue &= file != null && file.name().equals(name) && !isSecondFile(file);
+        }
+        if (!namesAreTrue) {
+            files.addAll(takeMisplaced());
+        }
+        for (ObjectFile file : files) {
+            if (!isSecondFile(file) || file.isSound(disk)) {
                 admit(file, entry -> !isLeftOver(entry));
             } else {
-                LOG.warn("{} is damaged beyond telling what it held", name);
-                strays.add(name);
-                damageFound++;
+                addHeadless(file.name());
             }
         }
+    }
+
+    /** Looks into every listed file, since what an unlisted name should hold may be there, and on no list. */
+    private List<ObjectFile> takeMisplaced() throws IOException {
+        List<ObjectFile> misplaced = new ArrayList<>();
+        for (Copy copy : List.copyOf(copies.values())) {
+            HeldFile held = copy.file();
+            ObjectFile moved = held == null ? null : janitor.moveIfMisplaced(held.name(), held.entries());
+            if (moved != null) {
+                misplaced.add(moved);
+                put(copy.entry(), null);
+            }
+        }
+        return misplaced;
+    }
+
+    private boolean isSecondFile(ObjectFile file) {
+        KeyVersion first = file.header().entries().getFirst();
+        return first.equals(get(first.key())) && !isHollow(first);
+    }
+
+    private void addHeadless(String name) {
+        LOG.warn("{} is damaged beyond telling what it held", name);
+        strays.addHeadless(name);
+        damageFound++;
     }
 
     /** Whether the inventory shows that an object whose file a start has found was deleted or replaced. */
     private boolean isLeftOver(KeyVersion entry) {
         return entry.live() && entry.version() <= horizon() && !entry.equals(get(entry.key()));
-    }
-
-    /** A misdirected write can put one file's header on another, so a header in an odd place proves nothing alone. */
-    private @Nullable ObjectFile openUnlisted(String name) throws IOException {
-        ObjectFile file = ObjectFile.open(disk, name);
-        if (file == null || file.header().entries().isEmpty()) {
-            return null;
-        }
-        KeyVersion first = file.header().entries().getFirst();
-        if (ObjectFile.versionOf(name) != first.version()) {
-            return janitor.moveIfMisplaced(name, List.of());
-        }
-        boolean isSecondFile = first.equals(get(first.key())) && !isHollow(first);
-        return !isSecondFile || file.isSound(disk) ? file : null;
     }
 
     static void create(Disk disk) throws IOException {
@@ -135,9 +167,11 @@ final class LocalObjects {
         return inventory.coverage() == Coverage.COMPLETE;
     }
 
-    /** Damaged files that may hold an entry of which nothing is known here. */
-    List<String> unidentified() {
-        return strays.unexplained(horizon(), () -> copies.values().stream().map(Copy::entry));
+    /** Damaged files that may hold an entry of which nothing is known here, above this node's horizon and a peer's. */
+    List<String> unidentified(long peersHorizon) {
+        return strays.unexplained(
+                Math.max(horizon(), peersHorizon),
+                () -> copies.values().stream().map(Copy::entry));
     }
 
     /** A key that is lacking here has no object at or below it. */
@@ -226,14 +260,18 @@ final class LocalObjects {
                     return space.ration(first, vital, write);
                 })
                 : writers.run(write::run)
-                        .exceptionallyCompose(full ->
-                                janitor.removeUnused().thenCompose(removed -> writers.run(() -> space.insist(write))));
+                        .exceptionallyCompose(full -> janitor.removeUnused()
+                                .thenCompose(removed -> janitor.run(() -> space.insist(write, janitor))));
         return written.thenApply(file -> admit(file, entry -> true));
     }
 
-    /** Takes note of an object that cannot be copied now, unless this entry or a newer one is here. */
+    /** Takes note of an object that cannot be copied now, unless this entry or a newer one is here. What it replaces is kept. */
     void addHollow(KeyVersion entry) {
+        Copy earlier = copies.get(entry.key());
         if (entry.newerThan(get(entry.key()))) {
+            if (earlier != null && earlier.file() != null && earlier.entry().live()) {
+                strays.addEarlier(earlier.file());
+            }
             put(entry, null);
         }
     }
@@ -289,15 +327,14 @@ final class LocalObjects {
     CompletableFuture<Remains> salvage(KeyVersion entry, Range range) {
         Copy copy = copies.get(entry.key());
         KeyVersion held = copy == null ? null : copy.entry();
-        if (copy != null && copy.file() != null && copy.entry().resembles(entry)) {
-            HeldFile file = copy.file();
-            return using(file, () -> ObjectFile.salvage(disk, file.name(), copy.entry(), range));
+        HeldFile file =
+                copy != null && copy.file() != null && copy.entry().resembles(entry) ? copy.file() : strays.find(entry);
+        if (file == null) {
+            return completedFuture(Remains.none(held));
         }
-        HeldFile stray = strays.find(entry);
-        return stray == null
-                ? completedFuture(Remains.none(held))
-                : using(stray, () -> ObjectFile.salvage(disk, stray.name(), entry, range))
-                        .thenApply(found -> new Remains(held, found.bytes(), found.bodyAt(), found.chunkChecksums()));
+        KeyVersion inFile = file.entries().isEmpty() ? entry : file.entries().getFirst();
+        return using(file, () -> ObjectFile.salvage(disk, file.name(), inFile, range))
+                .thenApply(found -> found.from(held, !inFile.equals(entry)));
     }
 
     private <T> CompletableFuture<T> using(HeldFile file, Callable<T> read) {
@@ -349,6 +386,8 @@ final class LocalObjects {
             if (wanted.test(entry) && (entry.equals(current) || entry.newerThan(current))) {
                 held.use();
                 put(entry, held);
+            } else if (entry.live() && current != null && isHollow(current)) {
+                strays.addEarlier(held);
             }
         }
         janitor.release(held);

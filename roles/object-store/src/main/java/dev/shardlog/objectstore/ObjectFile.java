@@ -35,10 +35,23 @@ record ObjectFile(String name, Header header, int bodyAt) {
     private static final int VERSION = 1;
     private static final int PREFIX_BYTES = 16;
 
-    /** A name starts with the version of the file's first entry, which is all that is left if the header is lost. */
+    /**
+     * A name starts with the version of the file's first entry, and an object's goes on with its key's tag. That is all
+     * that is left if the header is lost.
+     */
     static String nameFor(KeyVersion first, long nonce) {
-        return HexFormat.of().toHexDigits(first.version()) + "-"
+        return HexFormat.of().toHexDigits(first.version()) + "-" + (first.live() ? tag(first.key()) + "-" : "")
                 + HexFormat.of().toHexDigits(nonce) + SUFFIX;
+    }
+
+    static String tag(String key) {
+        return HexFormat.of().toHexDigits(key.hashCode());
+    }
+
+    /** The tag in a name. It is empty for tombstones, and for the files of release 0.2.0 and before. */
+    static String tagOf(String name) {
+        String[] parts = name.split("-", -1);
+        return parts.length == 3 ? parts[1] : "";
     }
 
     /** The version that a name starts with, or -1 if it is none of ours. */
@@ -124,7 +137,8 @@ record ObjectFile(String name, Header header, int bodyAt) {
                     entry,
                     bytes,
                     bodyAt,
-                    sound == null ? new int[0] : sound.header().chunkChecksums());
+                    sound == null ? new int[0] : sound.header().chunkChecksums(),
+                    false);
         }
     }
 

@@ -35,7 +35,7 @@ final class Piecing {
         this.result = copies.getFirst().clone();
     }
 
-    /** The bytes of {@code chunks}, a range of whole chunks, or null if some cannot be had from these remains of it. */
+    /** The bytes of {@code chunks}, a range of whole chunks, or null if some cannot be had from these remains of it. The first sound header judges them. */
     static byte @Nullable [] assemble(KeyVersion entry, Quorums.Range chunks, List<Remains> remains) {
         List<Remains> useful = remains.stream()
                 .filter(each -> each.bodyAt() > 0 && each.bytes().length == chunks.length())

@@ -19,8 +19,9 @@ final class StoreMessages {
      *
      * @param blank whether its disk has neither been created nor caught up
      * @param clock the highest version that it has heard of
+     * @param unidentified the versions of its damaged files that may hold an object of which it knows nothing
      */
-    record Standing(long token, boolean caughtUp, boolean blank, long clock, long horizon) {}
+    record Standing(long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
     @WireName("store.write")
@@ -87,10 +88,15 @@ final class StoreMessages {
      * @param bytes unchecked, with zeros for what cannot be read
      * @param bodyAt where the object starts in its file; 0 if there is no file
      * @param chunkChecksums of the whole object; empty if the file's header is damaged
+     * @param ofAnotherPut whether they are of an entry that only resembles the one asked for
      */
-    record Remains(@Nullable KeyVersion held, byte[] bytes, int bodyAt, int[] chunkChecksums) {
+    record Remains(@Nullable KeyVersion held, byte[] bytes, int bodyAt, int[] chunkChecksums, boolean ofAnotherPut) {
         static Remains none(@Nullable KeyVersion held) {
-            return new Remains(held, new byte[0], 0, new int[0]);
+            return new Remains(held, new byte[0], 0, new int[0], false);
+        }
+
+        Remains from(@Nullable KeyVersion held, boolean ofAnotherPut) {
+            return new Remains(held, bytes, bodyAt, chunkChecksums, ofAnotherPut);
         }
     }
 }

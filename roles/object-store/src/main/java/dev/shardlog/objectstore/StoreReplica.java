@@ -54,6 +54,7 @@ final class StoreReplica {
     private long clock;
     private long floor;
     private boolean caughtUp;
+    private List<Long> unidentified = List.of();
 
     StoreReplica(Loop loop, StorePeers peers, LocalObjects local) {
         this.loop = loop;
@@ -61,6 +62,7 @@ final class StoreReplica {
         this.local = local;
         this.token = loop.random().nextLong();
         this.floor = local.newestVersion();
+        reviewUnidentified(0);
         peers.serve(StoreHello.class, hello -> completedFuture(standing()));
         peers.serve(StoreWrite.class, this::write);
         peers.serve(StoreAdopt.class, this::adopt);
@@ -73,7 +75,17 @@ final class StoreReplica {
     }
 
     Standing standing() {
-        return new Standing(token, caughtUp, local.isBlank(), clock(), local.horizon());
+        return new Standing(token, caughtUp, local.isBlank(), clock(), local.horizon(), unidentified);
+    }
+
+    /** Finds the damaged files that the entries now here do not explain, and tells peers of them until caught up. */
+    List<String> reviewUnidentified(long peersHorizon) {
+        List<String> names = local.unidentified(peersHorizon);
+        unidentified = names.stream()
+                .filter(name -> !ObjectFile.tagOf(name).isEmpty())
+                .map(ObjectFile::versionOf)
+                .toList();
+        return names;
     }
 
     boolean isCaughtUp() {
@@ -82,6 +94,7 @@ final class StoreReplica {
 
     void setCaughtUp() {
         caughtUp = true;
+        unidentified = List.of();
     }
 
     long clock() {

@@ -250,7 +250,11 @@ class ChaosTest {
             }
             lastLoser = node;
             SimDisk old = saved.remove(node);
-            store.restart(node, old == null || random.nextInt(3) == 0 ? store.emptyDisk() : old);
+            store.restart(
+                    node,
+                    old == null || random.nextInt(3) == 0 || (badDisks && !saboteur.canRollBack(node))
+                            ? store.emptyDisk()
+                            : old);
             if (random.nextInt(3) == 0) {
                 for (SimNode each : store.hosts) {
                     each.kill();

@@ -44,6 +44,21 @@ class RestartTest {
     }
 
     @Test
+    void aFileThatVanishesWithItsSheetIsFetchedAgain() {
+        String vanished = store.objectFiles(0).getFirst();
+        sheets().stream()
+                .filter(sheet -> new String(disk.peek(sheet), ISO_8859_1).contains(vanished))
+                .forEach(sheet -> disk.flipBit(sheet, 60));
+        disk.loseFile(vanished);
+        store.restart(0, disk);
+        assertThat(store.nodes[0].local().size()).isEqualTo(KEYS.size() - 1);
+        assertThat(store.nodes[0].local().horizon()).isZero();
+
+        store.settle();
+        assertThat(store.objectFiles(0)).hasSameSizeAs(KEYS);
+    }
+
+    @Test
     void aDamagedSheetIsReplacedAndAVanishedFileIsNotClaimed() throws IOException {
         String vanished = store.objectFiles(0).getLast();
         String damaged = sheets().stream()

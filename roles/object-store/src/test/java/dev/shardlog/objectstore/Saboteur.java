@@ -19,13 +19,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Damages a store's disks as far as the promise goes: some node keeps a sound copy of each byte of each entry. Some holder
- * also keeps its inventory, which is the only record of what was deleted.
+ * Damages a store's disks as far as the promise goes: some node keeps a sound copy of each byte of each entry. While an old
+ * disk is about, some holder also keeps its inventory, which is the only record of what was deleted.
  */
 final class Saboteur {
     private final SimStore store;
     private final RandomGenerator random;
     private final Set<KeyVersion> struck = new HashSet<>();
+    private final Map<Integer, Long> highestHorizons = new TreeMap<>();
 
     Saboteur(SimStore store) {
         this.store = store;
@@ -34,12 +35,14 @@ final class Saboteur {
 
     /** {@code loser} is a node that has not made good the loss of its disk, or -1. */
     void strike(int node, int loser) {
-        if (store.disk(node).list().size() < 2) {
+        StorageFault fault = StorageFault.draw(random);
+        if (fault == StorageFault.MISSING_FILE && store.disk(node).list().size() < 2) {
             return; // To lose its only file is to lose the disk, which canSpare governs.
         }
         Set<KeyVersion> elsewhere = soundBesides(node);
         Map<String, ObjectFile> sound = soundFiles(node);
-        boolean mayForget = loser < 0 ? forgetfulBesides(node) <= 1 : forgetfulBesides(loser) == 0;
+        forgetfulBesides(-1); // Notes every horizon before one is lost.
+        boolean mayForget = loser < 0 || forgetfulBesides(loser) == 0;
         List<String> names = store.disk(node).filesWithData().stream()
                 .filter(name -> name.endsWith(ObjectFile.SUFFIX)
                         ? sound.containsKey(name)
@@ -49,7 +52,7 @@ final class Saboteur {
                 .toList();
         List<String> bookkeeping =
                 names.stream().filter(name -> !name.endsWith(ObjectFile.SUFFIX)).toList();
-        StorageFault.draw(random).strike(store.disk(node), random.nextInt(5) == 0 ? bookkeeping : names, random);
+        fault.strike(store.disk(node), random.nextInt(5) == 0 ? bookkeeping : names, random);
         sound.keySet().removeAll(soundFiles(node).keySet());
         sound.values().forEach(file -> struck.addAll(file.header().entries()));
     }
@@ -85,11 +88,14 @@ final class Saboteur {
     /** Whether the others could do without this node's disk. */
     boolean canSpare(int node) {
         Set<KeyVersion> elsewhere = soundBesides(node);
-        return forgetfulBesides(node) <= 1
-                && IntStream.range(0, store.nodes.length)
-                        .allMatch(each -> entries(each).stream()
-                                .allMatch(entry ->
-                                        elsewhere.contains(entry) || (each == node && !struck.contains(entry))));
+        return IntStream.range(0, store.nodes.length)
+                .allMatch(each -> entries(each).stream()
+                        .allMatch(entry -> elsewhere.contains(entry) || (each == node && !struck.contains(entry))));
+    }
+
+    /** Whether each key has another holder that remembers what was deleted, so that an old disk can be found out. */
+    boolean canRollBack(int node) {
+        return forgetfulBesides(node) <= 1;
     }
 
     /** The files of a node that are damaged, or of no use. */
@@ -149,6 +155,10 @@ final class Saboteur {
         try {
             Found<Root> root = disk.list().contains(InventoryFiles.ROOT) ? InventoryFiles.readRoot(disk) : null;
             if (root == null || root.contents().coverage() != Coverage.COMPLETE) {
+                return true;
+            }
+            if (root.contents().horizon()
+                    < highestHorizons.merge(node, root.contents().horizon(), Math::max)) {
                 return true;
             }
             for (Reference sheet : root.contents().sheets()) {
