@@ -8,6 +8,7 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -37,6 +38,11 @@ public final class Names {
     public static final String RETIRED = "retired/";
     private static final String TURN = "names-turn";
 
+    /** What nearly every name is. Each request looks its name up several times, so this one is not decoded. */
+    private static final Name PLAIN = new Name(0, List.of());
+
+    private static final byte[] PLAIN_BYTES = Wire.encode(PLAIN);
+
     /** @param targets empty unless it is an alias */
     public record Name(int generation, List<Target> targets) {}
 
@@ -62,7 +68,9 @@ public final class Names {
 
     public static Name of(ClusterState state, String name) {
         Stored stored = state.values().get(NAMES + name);
-        return stored == null ? new Name(0, List.of()) : Wire.decode(stored.bytes(), Name.class);
+        return stored == null || Arrays.equals(stored.bytes(), PLAIN_BYTES)
+                ? PLAIN
+                : Wire.decode(stored.bytes(), Name.class);
     }
 
     public static boolean isAlias(ClusterState state, String name) {
