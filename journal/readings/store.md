@@ -33,7 +33,7 @@ The longer names moved `FullStoreTest` to where a store that refused puts still 
 | A flipped byte in the root | `everyNodesBookkeepingIsMendedWhileItRunsOrAcrossARestart` does that to all three nodes, with every kind of fault |
 | `DiskMonitorTest` | Each of its five tests fails when its rule is taken out |
 
-With the wider faults, seeds 0 to 2,499 passed.
+With the wider faults, seeds 0 to 2,499 passed before the mend of the spare file, and 2,500 to 5,499 at 8f3c473.
 
 ## Left
 
