@@ -110,8 +110,7 @@ public final class IndexStore {
                         .setMergeScheduler(merges)
                         .setMergedSegmentWarmer(merged -> {
                             filters.of(merged);
-                            // Every search would wait while the first one read the keys of a large segment.
-                            ties.of(merged);
+                            ties.prepare(merged);
                         })
                         .setMaxFullFlushMergeWaitMillis(0)
                         .setCommitOnClose(false)

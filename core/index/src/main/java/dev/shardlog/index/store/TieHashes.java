@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class TieHashes {
     private static final int BLOCK = 64;
 
+    /** An indexer that only serves gets should not keep the hashes of all its documents. */
+    private static final int MOST_DOCUMENTS_UNASKED = 2_000_000;
+
     private final Map<IndexReader.CacheKey, Slot> bySegment = new ConcurrentHashMap<>();
+    private volatile boolean asked;
 
     /** One segment's hashes. */
     public static final class Table {
@@ -80,7 +84,21 @@ public final class TieHashes {
         }
     }
 
+    /** Takes a merged segment before searches see it. They would all wait while the first read its keys. */
+    void prepare(LeafReader merged) throws IOException {
+        if (asked || merged.maxDoc() <= MOST_DOCUMENTS_UNASKED) {
+            tableOf(merged);
+        }
+    }
+
     public Table of(LeafReader segment) throws IOException {
+        if (!asked) {
+            asked = true;
+        }
+        return tableOf(segment);
+    }
+
+    private Table tableOf(LeafReader segment) throws IOException {
         IndexReader.CacheHelper core = segment.getCoreCacheHelper();
         return bySegment
                 .computeIfAbsent(core.getKey(), first -> {
