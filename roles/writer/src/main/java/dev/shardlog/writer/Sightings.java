@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.ShardLog;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -41,10 +42,14 @@ final class Sightings {
     private final Network network;
     private final Map<Integer, Long> released = new HashMap<>();
 
-    Sightings(Loop loop, Network network) {
+    Sightings(Loop loop, Network network, OwnedShards shards) {
         this.loop = loop;
         this.network = network;
-        network.serve(LastReleased.class, asked -> completedFuture(released.getOrDefault(asked.shard(), 0L)));
+        network.serve(LastReleased.class, asked -> {
+            // It may not have heard yet that the shard has another owner.
+            ShardLog log = shards.writableLog(asked.shard());
+            return completedFuture(log != null ? log.tail() : released.getOrDefault(asked.shard(), 0L));
+        });
     }
 
     /** This writer gives a shard up. */
@@ -62,7 +67,7 @@ final class Sightings {
         state.consumers()
                 .forEach((name, consumer) -> asked.add(completedFuture(new Sighting(
                         consumer.positions().getOrDefault(owned.number, 0L), name + " has committed past them"))));
-        state.members(Role.WRITER).stream().filter(Member::up).forEach(writer -> asked.add(ask(writer, owned.number)));
+        state.members(Role.WRITER).forEach(writer -> asked.add(ask(writer, owned.number)));
         return Futures.all(asked).thenApply(sightings -> {
             Sighting furthest = sightings.stream()
                     .max(Comparator.comparingLong(Sighting::next))
@@ -77,13 +82,14 @@ final class Sightings {
         });
     }
 
+    /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */
     private CompletableFuture<Sighting> ask(Member writer, int shard) {
         return network.call(writer.address(), new LastReleased(shard), ASK_TIMEOUT)
                 .handle((tail, silence) -> {
-                    if (silence != null) {
+                    if (silence != null && writer.up()) {
                         throw Failure.retryable(writer.name() + " to say which of its writes it has acknowledged");
                     }
-                    return new Sighting(tail, writer.name() + " has acknowledged them");
+                    return new Sighting(silence == null ? tail : 0, writer.name() + " has acknowledged them");
                 });
     }
 }

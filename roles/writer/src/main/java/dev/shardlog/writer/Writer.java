@@ -109,7 +109,7 @@ public final class Writer {
         this.intake = new Intake(loop, metadata, shards, aliases, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
-        this.sightings = new Sightings(loop, network);
+        this.sightings = new Sightings(loop, network, shards);
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
         aliases.serve(network);

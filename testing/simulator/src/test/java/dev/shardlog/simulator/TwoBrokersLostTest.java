@@ -8,7 +8,10 @@ import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.reader.Fetch;
 import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,5 +107,37 @@ class TwoBrokersLostTest {
         assertThat(cut.hits()).isPositive();
         cut.lift();
         assertWaitsUntilADiskIsBack(first + " has acknowledged them");
+    }
+
+    @Test
+    void itWaitsIfTheLastWriterIsCutOffFromTheMetadataAndHasAcknowledgedMore() {
+        Wires.Rule cut = missTheLastWrite();
+        Wires.Rule unheard = scene.world.wires().drop(scene.between(first, "metadata", false));
+        List.of("broker-1", "broker-2").forEach(name -> scene.cluster.node(name).kill());
+        scene.until("it is judged down", () -> !scene.owner(0).equals(first));
+        loseTwoBrokers();
+        scene.runMillis(15_000);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        unheard.lift();
+        cut.lift();
+        assertWaitsUntilADiskIsBack(first + " has acknowledged them");
+    }
+
+    @Test
+    void aReadOfAPositionThatNeverExistedHoldsTheShardUntilItsOwnerRestarts() {
+        scene.call(0).await();
+        scene.runMillis(100);
+        scene.cluster.node(first).kill();
+        loseTwoBrokers();
+        scene.until("it has a new owner", () -> !scene.owner(0).equals(first));
+        String heir = scene.owner(0);
+        Fetch beyond = new Fetch(List.of(new Fetch.Cursor(0, 1000, 1024, false)), 100);
+        scene.world.await(scene.app.network().call(World.addressOf(heir), beyond, Duration.ofSeconds(1)));
+        scene.runMillis(20_000);
+        assertThat(scene.cluster.condition(heir).waitingFor()).contains("positions 1-999", "a reader has passed them");
+
+        scene.cluster.node(heir).kill();
+        scene.cluster.reboot(heir);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
     }
 }
