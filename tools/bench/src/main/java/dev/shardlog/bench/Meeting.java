@@ -53,11 +53,26 @@ final class Meeting {
             for (long[] note : await(step, part.count() - 1)) {
                 Arrays.setAll(sums, i -> sums[i] + note[i + 1]);
             }
+            forget(step);
+        }
+        return sums;
+    }
+
+    /** Every part waits for all the others. The notes stay until {@link #forget}, after a later {@link #gather}. */
+    void awaitAll(String step) throws InterruptedException {
+        if (part.count() > 1) {
+            post(step);
+            await(step, part.count());
+        }
+    }
+
+    /** The leading part removes the notes of a step that every part has passed. */
+    void forget(String step) throws InterruptedException {
+        if (part.leads() && part.count() > 1) {
             for (String note : notes(step)) {
                 Calls.insist(() -> stage.api().removeConsumer(note));
             }
         }
-        return sums;
     }
 
     /** A note is {@code INDEX.STEP.PART.NUMBER...}. */

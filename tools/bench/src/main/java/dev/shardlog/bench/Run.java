@@ -135,7 +135,7 @@ public final class Run {
                         : String.format(Locale.ROOT, "%6.1f s  %s", clock.nowS(), text));
         try (RunThreads workers = new RunThreads()) {
             Stage stage = new Stage(scenario, part, workload, api, history, clock, workers, timed);
-            try (LoadClients traffic = new LoadClients(stage, site::connect)) {
+            try (LoadClients traffic = new LoadClients(stage, site.urlsByZone(scenario, status), site::connect)) {
                 Run run = new Run(site, options, stage, traffic, indexed, Calls.insist(api::chains));
                 try (AtExit _ = new AtExit(run::unregister)) {
                     return run.run();
@@ -176,7 +176,7 @@ public final class Run {
                 .flatMap(consumer -> consumer.lag().stream())
                 .map(Scenario.Lag::toS)
                 .reduce(scenario.durationS(), Math::max);
-        double uncollected = options.awaitCleanup() || isChecked(Metric.UNCOLLECTED_FRACTION)
+        double uncollected = options.awaitCleanup() || scenario.limits(Metric.UNCOLLECTED_FRACTION)
                 ? uncollected(live ? lastNeedS : releasedS)
                 : Double.NaN;
         comparing.join();
@@ -186,9 +186,15 @@ public final class Run {
 
     private void compare() throws InterruptedException {
         Auditor.Counts own = auditor.close();
-        long[] all = meeting.gather("done", own.documents(), own.inStock());
+        long surplus = 0;
+        if (auditor.hasSearches()) {
+            meeting.awaitAll("written");
+            surplus = auditor.compareSearches();
+        }
+        long[] all = meeting.gather("done", own.documents(), own.inStock(), surplus);
+        meeting.forget("written");
         if (indexed && stage.part().leads()) {
-            auditor.compareCounts(new Auditor.Counts(all[0], all[1]));
+            auditor.compareCounts(new Auditor.Counts(all[0], all[1]), all[2]);
         }
     }
 
@@ -208,7 +214,7 @@ public final class Run {
         boolean live = indexed
                 || options.randomFaults()
                 || !scenario.consumers().isEmpty()
-                || isChecked(Metric.UNCOLLECTED_FRACTION)
+                || scenario.limits(Metric.UNCOLLECTED_FRACTION)
                 || stage.workload().expectedBytes() * COPIES > Math.min(room, MOST_READ_BACK_BYTES);
         if (live) {
             checker.start();
@@ -229,6 +235,7 @@ public final class Run {
         }
         long loaded = generator.preload();
         if (indexed) {
+            queries.preload();
             Calls.insist(() -> stage.api().refresh(stage.index()));
         }
         stage.say()
@@ -333,10 +340,6 @@ public final class Run {
         if (site.nodes().isEmpty() && stage.part().leads()) {
             Stream.concat(Stream.of(checker), followers.stream()).forEach(Follower::unregister);
         }
-    }
-
-    private boolean isChecked(Metric metric) {
-        return stage.scenario().checks().stream().anyMatch(check -> check.metric() == metric);
     }
 
     private static long[] tails(HttpApi api) throws InterruptedException {

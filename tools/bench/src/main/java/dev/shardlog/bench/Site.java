@@ -8,6 +8,7 @@ import dev.shardlog.bench.timeline.Faults;
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.client.ShardlogClient;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Status;
 import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.LocalCluster;
@@ -16,10 +17,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run drives: one that it has started and will remove, or one that runs already. */
@@ -121,8 +124,23 @@ public final class Site implements AutoCloseable {
         return api;
     }
 
-    public ShardlogClient connect() {
-        return ShardlogClient.connect(urls, token, trust);
+    public ShardlogClient connect(List<URI> through) {
+        return ShardlogClient.connect(through, token, trust);
+    }
+
+    /** For each zone of the clients, the URLs that they use: those in it, or all if it has none. */
+    List<List<URI>> urlsByZone(Scenario scenario, Status status) {
+        if (!scenario.cluster().containsKey("zones")) {
+            return List.of(urls);
+        }
+        Map<String, List<URI>> zones = new TreeMap<>();
+        for (Status.NodeView node : status.nodes()) {
+            List<URI> own = zones.computeIfAbsent(node.zone(), absent -> new ArrayList<>());
+            urls.stream()
+                    .filter(url -> url.resolve("/").toString().equals(node.http() + "/"))
+                    .forEach(own::add);
+        }
+        return zones.values().stream().map(own -> own.isEmpty() ? urls : own).toList();
     }
 
     /** The processes, if this run started them. No others are ever signalled. */

@@ -3,6 +3,7 @@ package dev.shardlog.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.bench.load.Catalog;
 import dev.shardlog.bench.load.MadeUpCatalog;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.ScenarioFile;
@@ -54,6 +55,37 @@ class RunTest {
         assertThat(report.metric("faults")).isEqualTo(5);
         assertThat(ApiJson.MAPPER.readTree(report.json()).path("metrics").has("join_worst_shard_p99_ms"))
                 .isTrue();
+    }
+
+    @Test
+    void theRetailCatalogsSearchesAreJudgedFromEveryZone(@TempDir Path dir) throws Exception {
+        Scenario scenario = ScenarioFile.read(
+                Path.of("../../scenarios/smoke.json"),
+                List.of(
+                        "cluster={\"shards\": 4, \"metadata\": 1, \"object_stores\": 1, \"zones\": 2}",
+                        "catalog={\"kind\": \"retail\", \"same_text_fraction\": 0.5}",
+                        "duration_s=3",
+                        "rate=200",
+                        "keys.count=2000",
+                        "queries.rate=[[0, 20]]",
+                        "queries.mix={\"get\": 0.2, \"filter\": 0.2, \"text\": 0.2, \"sorted\": 0.2, \"facets\": 0.2}",
+                        "checks=[]",
+                        "consumers=[]",
+                        "timeline=[]"));
+        Report report;
+        try (Site site = Site.start(scenario, dir, null, false)) {
+            assertThat(site.urlsByZone(scenario, Calls.insist(site.api()::status)))
+                    .hasSize(2)
+                    .allSatisfy(urls -> assertThat(urls).hasSize(2));
+            report = Run.execute(scenario, Catalog.of(scenario), site, new Run.Options(false, false), line -> {});
+        }
+        assertThat(report.promises())
+                .filteredOn(outcome -> outcome.promise() != Promise.GENERATOR_KEEPS_TIME)
+                .flatExtracting(Verdict.Outcome::examples)
+                .isEmpty();
+        assertThat(report.promises()).contains(new Verdict.Outcome(Promise.SEARCHES_EQUAL_REPLAY, 64, 0, List.of()));
+        assertThat(report.metric("change_visible_p99_ms")).isPositive().isFinite();
+        assertThat(report.metric("query_goodput_per_s")).isBetween(0.0, 30.0);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.shardlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.node.config.Blueprint;
 import dev.shardlog.node.config.ClusterOptions;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class ConfigurationTest {
     private final Blueprint blueprint = Blueprint.onLoopback(ClusterOptions.DEFAULT, null);
@@ -43,6 +45,26 @@ class ConfigurationTest {
             assertThat(NodeConfig.read(file)).isEqualTo(node);
             assertThat(Files.readString(file)).startsWith("# ").doesNotContain(secrets.secret(), secrets.token());
         }
+    }
+
+    @Test
+    void eachRolesNodesTakeTheZonesInTurn() {
+        assertThat(Blueprint.onLoopback(ClusterOptions.DEFAULT.with(Map.of("zones", "2")), null)
+                        .nodes())
+                .filteredOn(node -> node.role() == Role.BROKER)
+                .extracting(NodeConfig::zone)
+                .containsExactly("zone-1", "zone-2", "zone-1");
+        assertThatThrownBy(() -> ClusterOptions.DEFAULT.with(Map.of("zones", 0)))
+                .hasMessageContaining("'zones' must be");
+    }
+
+    @Test
+    void optionsThatWereStoredWithoutZonesHaveThree() {
+        ObjectNode stored = ApiJson.MAPPER.valueToTree(ClusterOptions.DEFAULT);
+        assertThat(ApiJson.MAPPER
+                        .treeToValue(stored.without("zones"), ClusterOptions.class)
+                        .zones())
+                .isEqualTo(3);
     }
 
     @Test

@@ -76,6 +76,11 @@ final class GivenCatalog extends SimpleCatalog {
     }
 
     @Override
+    public boolean isGenerated() {
+        return false;
+    }
+
+    @Override
     public String mappings() {
         return "{\"properties\": {\"title\": {\"type\": \"text\"}, " + COMMON_FIELDS + "}}";
     }

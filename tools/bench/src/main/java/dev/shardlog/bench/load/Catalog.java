@@ -31,6 +31,11 @@ public interface Catalog {
     /** What an {@code add} adds to the stock. */
     int stockChange(int product, RandomGenerator random);
 
+    /** Whether its words and searches are plain enough for the tool to judge their answers. */
+    default boolean isGenerated() {
+        return true;
+    }
+
     /** The body of a search. */
     String search(SearchKind kind, RandomGenerator random);
 }

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * The open-loop load. Each lane is a thread with a client of its own and a share of the producers. It makes a batch
- * before that falls due, sleeps until then, and hands it over without waiting for the cluster.
+ * before that falls due, sleeps until then, and hands it over without waiting for the cluster. Every zone has as
+ * many lanes as the others.
  */
 public final class Generator {
     private static final double WRITES_PER_S_PER_LANE = 100_000;
@@ -93,8 +94,9 @@ public final class Generator {
     public Generator(Stage stage, LoadClients traffic) {
         this.stage = stage;
         this.traffic = traffic;
+        double writesPerSPerZone = stage.scenario().rate().peak() / stage.part().count() / traffic.zones();
         int laneCount = Math.clamp(
-                (long) Math.ceil(stage.scenario().rate().peak() / stage.part().count() / WRITES_PER_S_PER_LANE),
+                Math.max(1, (long) Math.ceil(writesPerSPerZone / WRITES_PER_S_PER_LANE)) * traffic.zones(),
                 1,
                 stage.scenario().producers().stream()
                         .mapToInt(Scenario.Producers::count)
@@ -107,7 +109,7 @@ public final class Generator {
             }
         }
         for (int lane = 0; lane < laneCount; lane++) {
-            ShardlogClient client = traffic.newClient();
+            ShardlogClient client = traffic.newClient(lane);
             List<Flow> flows = new ArrayList<>();
             for (int group = 0; group < counts.length; group++) {
                 if (counts[group][lane] > 0) {

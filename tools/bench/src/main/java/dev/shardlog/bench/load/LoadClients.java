@@ -6,6 +6,8 @@ import dev.shardlog.bench.verdict.Promise;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.HttpApi;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -14,7 +16,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A run's clients and producers, and the bound on what they may have unacknowledged together. */
 public final class LoadClients implements AutoCloseable {
@@ -27,7 +30,9 @@ public final class LoadClients implements AutoCloseable {
             ProducerOptions.DEFAULT.withBufferBytes(Long.MAX_VALUE / 2).withPatience(Duration.ofDays(1));
 
     private final Stage stage;
-    private final Supplier<ShardlogClient> connector;
+    private final Function<List<URI>, ShardlogClient> connector;
+    private final List<List<URI>> zones;
+    private final List<HttpApi> askers;
     private final long mostBacklogBytes = Runtime.getRuntime().maxMemory() / 3;
     private final List<ShardlogClient> clients = new ArrayList<>();
     private final Queue<Sender> senders = new ConcurrentLinkedQueue<>();
@@ -37,10 +42,17 @@ public final class LoadClients implements AutoCloseable {
     private final Sender errands;
     private long pastAttempts;
 
-    public LoadClients(Stage stage, Supplier<ShardlogClient> connector) {
+    /** Takes the URLs that the clients of each zone use. */
+    public LoadClients(Stage stage, List<List<URI>> zones, Function<List<URI>, ShardlogClient> connector) {
         this.stage = stage;
         this.connector = connector;
-        this.errands = add(newClient().newProducer(UNBOUNDED));
+        this.zones = zones;
+        this.askers = zones.size() == 1
+                ? List.of(stage.api())
+                : IntStream.range(0, zones.size())
+                        .mapToObj(zone -> newClient(zone).http())
+                        .toList();
+        this.errands = add(newClient(0).newProducer(UNBOUNDED));
     }
 
     /** The producer of the preload, of probes, and of the writes that are read back. */
@@ -92,8 +104,18 @@ public final class LoadClients implements AutoCloseable {
         clients.forEach(ShardlogClient::close);
     }
 
-    ShardlogClient newClient() {
-        clients.add(connector.get());
+    int zones() {
+        return zones.size();
+    }
+
+    /** The API as the clients of one zone reach it. Consecutive numbers take the zones in turn. */
+    HttpApi asker(int number) {
+        return askers.get(number % askers.size());
+    }
+
+    /** Consecutive numbers take the zones in turn. */
+    ShardlogClient newClient(int number) {
+        clients.add(connector.apply(zones.get(number % zones.size())));
         return clients.getLast();
     }
 

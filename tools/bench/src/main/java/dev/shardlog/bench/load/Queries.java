@@ -6,7 +6,10 @@ import dev.shardlog.bench.metrics.Waits;
 import dev.shardlog.bench.scenario.Scenario;
 import dev.shardlog.bench.scenario.SearchKind;
 import dev.shardlog.bench.verdict.HashedDocument;
+import dev.shardlog.bench.verdict.Promise;
+import dev.shardlog.bench.verdict.Question;
 import dev.shardlog.bench.verdict.Replay;
+import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
@@ -30,6 +33,7 @@ public final class Queries {
     private static final double PROBE_POLL_S = 0.05;
     private static final int PROBES_PER_POLL = 2_000;
     private static final double PROBE_PATIENCE_S = 60;
+    private static final double GOOD_WITHIN_S = 1;
     private static final List<SearchKind> SEARCHES = List.of(SearchKind.values());
 
     private record Probe(int shard, double dueS) {}
@@ -37,7 +41,10 @@ public final class Queries {
     private final Stage stage;
     private final LoadClients traffic;
     private final Waits waits = new Waits();
+    private final Waits good = new Waits();
     private final List<Waits> visible;
+    private final List<Waits> changeVisible;
+    private final ChangeProbes changes;
     private final Semaphore room = new Semaphore(MOST_IN_FLIGHT);
     /** The probes that no search has found yet, by number. */
     private final NavigableMap<Long, Probe> unseen = new ConcurrentSkipListMap<>();
@@ -48,16 +55,24 @@ public final class Queries {
         this.stage = stage;
         this.traffic = traffic;
         this.visible = Stream.generate(Waits::new).limit(stage.shards()).toList();
+        this.changeVisible = Stream.generate(Waits::new).limit(stage.shards()).toList();
+        this.changes = new ChangeProbes(stage, traffic, changeVisible);
+    }
+
+    /** Writes the products that probes change. */
+    public void preload() throws InterruptedException {
+        changes.preload();
     }
 
     /** The threads end once the load has, and its queries have been answered or have failed. */
     public List<Thread> start() {
         Thread prober = stage.workers().startTimed("probes", this::sendProbes);
         Thread finder = stage.workers().start(() -> findProbes(prober));
+        Thread changer = stage.workers().startTimed("changes", changes::run);
         Scenario.Queries spec = stage.scenario().queries();
         return spec == null
-                ? List.of(prober, finder)
-                : List.of(prober, finder, stage.workers().startTimed("queries", () -> ask(spec)));
+                ? List.of(prober, finder, changer)
+                : List.of(prober, finder, changer, stage.workers().startTimed("queries", () -> ask(spec)));
     }
 
     /** A query that failed has an infinite wait. */
@@ -65,11 +80,25 @@ public final class Queries {
         return waits;
     }
 
+    /** The waits of the queries that were answered rightly within a second. Gets count once the replay has judged them. */
+    public Waits good() {
+        return good;
+    }
+
     /** How long each probe took to be found, for each shard that is not spared. */
     public List<Waits> visible(Set<Integer> spared) {
-        return IntStream.range(0, visible.size())
+        return without(spared, visible);
+    }
+
+    /** Like {@link #visible}, for new prices and stock counts, from their acknowledgements. */
+    public List<Waits> changeVisible(Set<Integer> spared) {
+        return without(spared, changeVisible);
+    }
+
+    private static List<Waits> without(Set<Integer> spared, List<Waits> byShard) {
+        return IntStream.range(0, byShard.size())
                 .filter(shard -> !spared.contains(shard))
-                .mapToObj(visible::get)
+                .mapToObj(byShard::get)
                 .toList();
     }
 
@@ -85,6 +114,7 @@ public final class Queries {
                 DoubleStream.of(mix.get(), mix.readOwnWrite()),
                 SEARCHES.stream().mapToDouble(mix::share)));
         Catalog catalog = stage.workload().catalog();
+        int asked = 0;
         double endS = stage.scenario().durationS();
         for (double nextS = spec.rate().next(0, endS, 1, random);
                 nextS < endS;
@@ -103,15 +133,15 @@ public final class Queries {
                 fail(dueS, MOST_IN_FLIGHT + " queries were unanswered");
                 continue;
             }
+            HttpApi api = traffic.asker(asked++);
             stage.workers().start(() -> {
                 try {
                     double fromS = kind == 1 ? writeOwn(write, dueS) : dueS;
                     if (kind <= 1) {
-                        get(write);
+                        get(api, write, dueS, fromS);
                     } else {
-                        Calls.await(stage.api().search(stage.index(), search));
+                        search(api, search, dueS);
                     }
-                    waits.record(dueS, stage.clock().nowS() - fromS, 1);
                 } catch (Failure failure) {
                     fail(dueS, failure.getMessage());
                 } finally {
@@ -132,16 +162,40 @@ public final class Queries {
         return stage.clock().nowS();
     }
 
-    private void get(Workload.Drawn key) throws InterruptedException {
+    private void get(HttpApi api, Workload.Drawn key, double dueS, double fromS) throws InterruptedException {
         Replay replay = stage.history().of(key.shard()).replay();
         Replay.Get get = replay.calling(key.write().id());
         try {
             Optional<JsonNode> answer =
-                    Calls.await(stage.api().get(stage.index(), key.write().id()));
-            replay.returned(get, answer.map(HashedDocument::fingerprintOfHit).orElse(HashedDocument.ABSENT));
+                    Calls.await(api.get(stage.index(), key.write().id()));
+            double tookS = stage.clock().nowS() - fromS;
+            waits.record(dueS, tookS, 1);
+            replay.returned(
+                    get,
+                    answer.map(HashedDocument::fingerprintOfHit).orElse(HashedDocument.ABSENT),
+                    () -> wasRight(dueS, tookS));
         } catch (Failure failure) {
             replay.failed(get);
             throw failure;
+        }
+    }
+
+    private void search(HttpApi api, String body, double dueS) throws InterruptedException {
+        JsonNode answer = Calls.await(api.search(stage.index(), body));
+        double tookS = stage.clock().nowS() - dueS;
+        waits.record(dueS, tookS, 1);
+        if (!stage.workload().catalog().isGenerated()
+                || stage.verdict()
+                        .check(
+                                Promise.HITS_MATCH_THEIR_SEARCH,
+                                new Question(body).flawIn(answer).map(how -> how + ", for " + body))) {
+            wasRight(dueS, tookS);
+        }
+    }
+
+    private void wasRight(double dueS, double tookS) {
+        if (tookS <= GOOD_WITHIN_S) {
+            good.record(dueS, tookS, 1);
         }
     }
 

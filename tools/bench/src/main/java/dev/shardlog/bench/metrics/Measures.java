@@ -128,6 +128,7 @@ public record Measures(
             case ACK_WORST_SECOND_P99_MS -> worstSecondP99(stage.history().waits(scope.spared()), fromS, toS);
             case VISIBLE_P99_MS -> quantile(0.99, visible(scope));
             case VISIBLE_WORST_SECOND_P99_MS -> worstSecondP99(queries.visible(scope.spared()), fromS, toS);
+            case CHANGE_VISIBLE_P99_MS -> quantile(0.99, Spread.of(queries.changeVisible(scope.spared()), fromS, toS));
             case SWITCH_S ->
                 new Worst(worst(switches.orders().stream()
                         // Only the part that gives the orders watches them closely.
@@ -147,6 +148,13 @@ public record Measures(
                 Spread asked = asked(scope);
                 yield new Ratio((double) asked.unfinished(), (double) asked.count());
             }
+            case QUERY_GOODPUT_PER_S ->
+                new Total(
+                        stage.scenario().queries() == null || toS <= fromS
+                                ? Double.NaN
+                                : (double) Spread.of(List.of(queries.good()), fromS, toS)
+                                                .count()
+                                        / (toS - fromS));
             case ATTEMPTS_PER_WRITE ->
                 gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
             case OBJECT_PUTS_PER_S -> new Worst(gauges.puts(fromS, toS) / (toS - fromS));

@@ -63,6 +63,11 @@ public record Scenario(
         Rules.references(timeline, checks);
     }
 
+    /** Whether a check names this metric. */
+    public boolean limits(Metric metric) {
+        return checks.stream().anyMatch(check -> check.metric() == metric);
+    }
+
     /** A lognormal delay. */
     public record Delay(double p50, double p99) {
         public Delay {

@@ -23,12 +23,14 @@ public final class Auditor implements Follower.Audit {
     private final Stage stage;
     private final boolean indexed;
     private final boolean shared;
+    private final SearchSample sample;
 
     /** On a {@code shared} cluster, writes to other indexes are someone else's, and not inventions. */
     public Auditor(Stage stage, boolean indexed, boolean shared) {
         this.stage = stage;
         this.indexed = indexed;
         this.shared = shared;
+        this.sample = new SearchSample(stage);
     }
 
     @Override
@@ -45,7 +47,7 @@ public final class Auditor implements Follower.Audit {
             }
         }
         if (indexed) {
-            history.replay().accept(own);
+            history.replay().accept(own, sample::seekersOf);
         }
     }
 
@@ -73,8 +75,23 @@ public final class Auditor implements Follower.Audit {
         return new Counts(documents.sum(), inStock.sum());
     }
 
-    /** Takes the counts of all shards. */
-    public void compareCounts(Counts expected) throws InterruptedException {
+    public boolean hasSearches() {
+        return indexed && !sample.isEmpty();
+    }
+
+    /** Call after {@link #close}, once no part writes. Returns this part's share of a checksum that must come to 0. */
+    public long compareSearches() throws InterruptedException {
+        LongAdder surplus = new LongAdder();
+        judge(Promise.SEARCHES_EQUAL_REPLAY, () -> surplus.add(sample.compare()));
+        return surplus.sum();
+    }
+
+    /** Takes the counts of all shards, and the sum of what {@link #compareSearches} returned in all parts. */
+    public void compareCounts(Counts expected, long surplus) throws InterruptedException {
+        if (surplus != 0) {
+            stage.verdict()
+                    .broken(Promise.SEARCHES_EQUAL_REPLAY, "a total or a facet is not the sum of the parts' replays");
+        }
         judge(Promise.INDEX_EQUALS_REPLAY, () -> {
             Calls.insist(() -> stage.api().refresh(stage.index()));
             // With every expected document present, an equal count leaves no room for one that should be gone.

@@ -2,6 +2,7 @@ package dev.shardlog.bench.verdict;
 
 import dev.shardlog.runtime.Codecs;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
@@ -16,35 +17,70 @@ public final class HashedDocument {
     /** The fingerprint of a document that does not exist. */
     public static final long ABSENT = 0;
 
+    static final ToLongFunction<String> NO_BITS = title -> 0;
+
+    private static final int KEYWORD_CHARS = 24;
     private static final JsonFactory JSON = Codecs.json(Codecs.DEPTH);
 
     private long[] fields = new long[0];
+    private long titleBits;
 
     private HashedDocument() {}
 
     public static HashedDocument parse(byte[] json) {
+        return parse(json, NO_BITS);
+    }
+
+    /** {@code titles} boils the document's title down to its {@link #titleBits}. */
+    static HashedDocument parse(byte[] json, ToLongFunction<String> titles) {
         try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
             parser.nextToken();
-            return read(parser);
+            return read(parser, titles);
         }
     }
 
     /** The fingerprint of the {@code _source} in the answer to a get. */
     public static long fingerprintOfHit(JsonNode hit) {
+        return hit.path("_source").isObject() ? ofHit(hit).fingerprint() : ABSENT;
+    }
+
+    /** The {@code _source} of a hit, which has no fields if it is missing. */
+    static HashedDocument ofHit(JsonNode hit) {
         try (JsonParser parser = hit.path("_source").traverse(ObjectReadContext.empty())) {
-            return parser.nextToken() == JsonToken.START_OBJECT ? read(parser).fingerprint() : ABSENT;
+            return parser.nextToken() == JsonToken.START_OBJECT ? read(parser, NO_BITS) : new HashedDocument();
         }
     }
 
+    /** The {@link #key} of a field that holds this string. */
+    static long keyOf(String text) {
+        // Short strings share a hashCode too often for terms to be counted by it.
+        return text.length() > KEYWORD_CHARS
+                ? text.hashCode()
+                : text.chars().asLongStream().reduce(1, Hashes::mix);
+    }
+
     /** Reads the object at whose start the parser stands. */
-    private static HashedDocument read(JsonParser parser) {
+    private static HashedDocument read(JsonParser parser, ToLongFunction<String> titles) {
         HashedDocument document = new HashedDocument();
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
-            long name = parser.currentName().hashCode();
-            parser.nextToken();
-            document.put(name, value(parser));
+            String name = parser.currentName();
+            if (parser.nextToken() == JsonToken.VALUE_STRING && name.equals("title")) {
+                document.titleBits = titles.applyAsLong(parser.getString());
+            }
+            document.put(name.hashCode(), value(parser));
         }
         return document;
+    }
+
+    /** What is kept of the title of an upsert. No workload sets a title. */
+    long titleBits() {
+        return titleBits;
+    }
+
+    /** The hash of a field's value; 0 if it is missing. */
+    long key(String field) {
+        int at = find(field.hashCode());
+        return at == fields.length ? 0 : fields[at + 1];
     }
 
     void set(HashedDocument changes) {
@@ -94,7 +130,8 @@ public final class HashedDocument {
     private static long value(JsonParser parser) {
         return switch (parser.currentToken()) {
             case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> bits(parser.getDoubleValue());
-            case START_OBJECT -> read(parser).fingerprint();
+            case START_OBJECT -> read(parser, NO_BITS).fingerprint();
+            case VALUE_STRING -> keyOf(parser.getString());
             case START_ARRAY -> {
                 long hash = 1;
                 while (parser.nextToken() != JsonToken.END_ARRAY) {

@@ -16,6 +16,8 @@ public enum Promise {
     RESENDS_GET_THE_SAME_ACKS("a resend gets the same acknowledgement"),
     WRITES_FINISH("every write is acknowledged in the end"),
     GETS_ARE_FRESH("each get matches the log at some moment during the call"),
+    HITS_MATCH_THEIR_SEARCH("every hit matches its search, once and in order"),
+    SEARCHES_EQUAL_REPLAY("a sample of searches finds what a replay of the log does"),
     INDEX_EQUALS_REPLAY("the index equals an independent replay of the log"),
     REPLICAS_AGREE("all replicas of a shard hold the same documents"),
     SWITCHES_CONVERGE("every shard ends on the backend last ordered"),

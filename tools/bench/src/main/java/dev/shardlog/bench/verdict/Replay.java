@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Applies one shard's log to a model of its documents, and judges gets against the states that it passes through.
@@ -36,6 +38,7 @@ public final class Replay {
         private long newest = Long.MAX_VALUE;
 
         private long answer;
+        private Runnable ifFresh = () -> {};
 
         private Get(String id, long oldest) {
             this.id = id;
@@ -57,13 +60,13 @@ public final class Replay {
         this.verdict = verdict;
     }
 
-    /** Takes the next records of the log. */
-    public void accept(List<Seen> records) {
+    /** Takes the next records of the log. {@code titles} says what to keep of each title. */
+    public void accept(List<Seen> records, ToLongFunction<String> titles) {
         List<Step> steps = new ArrayList<>(records.size());
         for (Seen record : records) {
             Write write = record.write();
             byte[] doc = write.op() == Op.DELETE ? NO_FIELDS : write.doc();
-            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc)));
+            steps.add(new Step(record.position(), write.op(), write.id(), HashedDocument.parse(doc, titles)));
         }
         synchronized (this) {
             ahead.addAll(steps);
@@ -78,7 +81,9 @@ public final class Replay {
         return get;
     }
 
-    public synchronized void returned(Get get, long fingerprint) {
+    /** {@code ifFresh} is run once the answer has been judged right. */
+    public synchronized void returned(Get get, long fingerprint, Runnable ifFresh) {
+        get.ifFresh = ifFresh;
         get.newest = ledger.sentWrites();
         get.answer = fingerprint;
     }
@@ -101,6 +106,10 @@ public final class Replay {
         return documents.values().stream()
                 .filter(document -> document.number(field.hashCode()) > 0)
                 .count();
+    }
+
+    synchronized void forEach(BiConsumer<String, HashedDocument> action) {
+        documents.forEach(action);
     }
 
     private void advance(long limit) {
@@ -138,9 +147,14 @@ public final class Replay {
 
     private void judge(Get get) {
         get.states.add(new State(get.since, fingerprint(get.id)));
+        boolean fresh =
+                get.states.stream().anyMatch(state -> state.since() <= get.newest && state.fingerprint() == get.answer);
+        if (fresh) {
+            get.ifFresh.run();
+        }
         verdict.check(
                 Promise.GETS_ARE_FRESH,
-                get.states.stream().anyMatch(state -> state.since() <= get.newest && state.fingerprint() == get.answer),
+                fresh,
                 () -> "a get of " + get.id + " returned "
                         + (get.answer == HashedDocument.ABSENT ? "nothing" : "a document")
                         + ", which matches no state that the log had during the call, from position " + get.oldest);

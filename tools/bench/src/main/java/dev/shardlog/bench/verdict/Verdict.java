@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -55,6 +56,12 @@ public final class Verdict {
         if (!kept) {
             broken(promise, how.get());
         }
+    }
+
+    /** Returns whether it was kept, which it was if there is no flaw. */
+    public boolean check(Promise promise, Optional<String> flaw) {
+        check(promise, flaw.isEmpty(), flaw::orElseThrow);
+        return flaw.isEmpty();
     }
 
     public List<Outcome> outcomes() {

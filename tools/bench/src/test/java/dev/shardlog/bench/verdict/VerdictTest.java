@@ -7,6 +7,7 @@ import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.protocol.Write;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,11 +161,13 @@ class VerdictTest {
         ledger.acked(send(SALE), 1, 1);
         Replay.Get get = replay.calling("a");
         Sent concurrent = send(SALE);
-        replay.returned(get, fingerprint("{\"title\": \"kettle\", \"stock\": " + stock + ".0}"));
+        AtomicBoolean right = new AtomicBoolean();
+        replay.returned(get, fingerprint("{\"title\": \"kettle\", \"stock\": " + stock + ".0}"), () -> right.set(true));
         ledger.acked(concurrent, 2, 1);
         ledger.acked(send(SALE), 3, 1);
-        replay.accept(List.of(step(0, A), step(1, SALE), step(2, SALE), step(3, SALE)));
+        replay.accept(List.of(step(0, A), step(1, SALE), step(2, SALE), step(3, SALE)), HashedDocument.NO_BITS);
         replay.close();
+        assertThat(right.get()).isEqualTo(stock == 4 || stock == 3);
         assertThat(verdict.brokenPromises()).isEqualTo(stock == 4 || stock == 3 ? List.of() : List.of(GETS_ARE_FRESH));
     }
 
@@ -178,9 +181,11 @@ class VerdictTest {
                 B,
                 Write.delete("p", "b"),
                 Write.set("p", "b", "{\"price\": 1}"));
-        replay.accept(IntStream.range(0, writes.size())
-                .mapToObj(i -> step(i, writes.get(i)))
-                .toList());
+        replay.accept(
+                IntStream.range(0, writes.size())
+                        .mapToObj(i -> step(i, writes.get(i)))
+                        .toList(),
+                HashedDocument.NO_BITS);
         String expected =
                 "{\"sold\": 2, \"stock\": 3, \"price\": 2.50, \"title\": \"kettle\", \"tags\": [\"x\", {\"y\": null}]}";
         assertThat(replay.close()).isEqualTo(Map.of("a", fingerprint(expected)));

@@ -59,6 +59,7 @@ public final class UpCommand extends CliCommand {
                 new Setting("object_stores", "N", "Processes of the object store"),
                 new Setting("indexers", "N", "Indexers; 0 makes a plain log, for good"),
                 new Setting("replicas", "N", "Copies of each shard's index"),
+                new Setting("zones", "N", "Imagined zones, over which each role's nodes are spread"),
                 new Setting("backend", "BACKEND", "Where the log starts: brokers or objects"),
                 new Setting("retention", "PERIOD", "How long the log is kept at least, such as 5s"),
                 new Setting("object_latency", "PROFILE", "What the object store imposes: local or s3"),

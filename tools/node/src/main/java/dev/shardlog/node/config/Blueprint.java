@@ -42,7 +42,6 @@ public final class Blueprint {
     static final String SECRETS_FILE = "secrets.yaml";
     static final String DATA_FOLDER = "data";
     private static final int ID_BYTES = 8;
-    private static final int LOCAL_ZONES = 3;
 
     /** Where one node runs. */
     public record Site(Role role, String host, String zone) {}
@@ -74,7 +73,7 @@ public final class Blueprint {
         this.nodes = seats.stream().map(seat -> configure(seat, bucket)).toList();
     }
 
-    /** Puts every node on this machine's loopback interface, in three imagined zones. */
+    /** Puts every node on this machine's loopback interface, in imagined zones. */
     public static Blueprint onLoopback(ClusterOptions options, @Nullable OutsideBucket outside) {
         return onLoopback(options, outside, nth -> options.port() + nth);
     }
@@ -85,15 +84,10 @@ public final class Blueprint {
         List<Site> sites = new ArrayList<>();
         for (Role role : Role.values()) {
             for (int node = 0; node < options.count(role); node++) {
-                sites.add(new Site(role, "127.0.0.1", localZone(node)));
+                sites.add(new Site(role, "127.0.0.1", options.localZone(node)));
             }
         }
         return new Blueprint(options, sites, outside, ports);
-    }
-
-    /** The imagined zone of a role's node on loopback, counting from 0. */
-    public static String localZone(int nth) {
-        return "zone-" + (nth % LOCAL_ZONES + 1);
     }
 
     public List<NodeConfig> nodes() {

@@ -9,6 +9,7 @@ import dev.shardlog.runtime.Periods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,6 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param port the first port on each host
  * @param replicas how many indexers hold each shard, as far as there are that many
+ * @param zones how many zones the nodes of a local cluster are dealt into; an older cluster's file lacks it
  * @param backend where every shard's log starts
  * @param retention such as {@code 5s} or {@code 48h}
  * @param objectLatency {@code local} or {@code s3}
@@ -34,6 +36,7 @@ public record ClusterOptions(
         int objectStores,
         int indexers,
         int replicas,
+        Integer zones,
         String backend,
         String retention,
         String objectLatency,
@@ -45,9 +48,10 @@ public record ClusterOptions(
 
     private static final int MAX_SHARDS = 4096;
     private static final int MAX_NODES_OF_A_ROLE = 1000;
+    private static final int USUAL_ZONES = 3;
 
-    public static final ClusterOptions DEFAULT =
-            new ClusterOptions(16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, BROKERS, "48h", "local", false, false, false);
+    public static final ClusterOptions DEFAULT = new ClusterOptions(
+            16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, USUAL_ZONES, BROKERS, "48h", "local", false, false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);
@@ -61,6 +65,8 @@ public record ClusterOptions(
         check(objectStores != 2, "object_stores", "must be 1, or at least 3 to keep three copies");
         within("indexers", indexers, 0, MAX_NODES_OF_A_ROLE);
         within("replicas", replicas, 1, MAX_NODES_OF_A_ROLE);
+        zones = Objects.requireNonNullElse(zones, USUAL_ZONES);
+        within("zones", zones, 1, MAX_NODES_OF_A_ROLE);
         check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
         period("retention", retention);
         Impose.named(objectLatency);
@@ -87,6 +93,11 @@ public record ClusterOptions(
             case OBJECT_STORE -> objectStores;
             case INDEXER -> indexers;
         };
+    }
+
+    /** The imagined zone of a role's node on loopback, counting from 0. */
+    public String localZone(int nth) {
+        return "zone-" + (nth % zones + 1);
     }
 
     public Duration retentionPeriod() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that {@code init} reads: which machines there are, and what each one runs.
  *
- * @param options those of {@code up}, apart from the counts of processes
+ * @param options those of {@code up}, apart from the counts of processes and zones
  * @param bucket an outside bucket, in place of the bundled store
  */
 public record Description(
@@ -45,6 +45,7 @@ public record Description(
         }
         Map<String, Object> changes = new HashMap<>(requireNonNullElse(options, Map.of()));
         changes.putIfAbsent("tls", true);
+        check(!changes.containsKey("zones"), "options.zones", "is taken from 'hosts', and cannot be set");
         COUNT_KEYS.forEach((role, key) -> {
             check(!changes.containsKey(key), "options." + key, "is counted from 'hosts', and cannot be set");
             changes.put(key, sites.stream().filter(site -> site.role() == role).count());

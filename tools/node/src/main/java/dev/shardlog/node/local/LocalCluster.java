@@ -191,7 +191,7 @@ public final class LocalCluster {
             Newcomer newcomer = new Newcomer(
                     role,
                     role.label() + "-" + (earlier + 1),
-                    Blueprint.localZone(earlier),
+                    manifest.options().localZone(earlier),
                     like.host(),
                     port,
                     backend,

@@ -1,0 +1,127 @@
+package dev.shardlog.bench.verdict;
+
+import dev.shardlog.client.api.ApiJson;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a search asks for, read from its body by code that the indexers do not share. It knows only what the generated
+ * catalogs send: words of a title, or filters by terms and ranges, and at most one rising sort.
+ */
+public final class Question {
+    private final JsonNode request;
+    private final Set<String> words;
+    private final List<Predicate<HashedDocument>> filters = new ArrayList<>();
+    /** Empty if the best scores come first. */
+    private final String sortField;
+
+    public Question(String body) {
+        request = ApiJson.MAPPER.readTree(body);
+        JsonNode title = request.path("query").path("match").path("title");
+        words = title.isString() ? Set.copyOf(split(title.asString())) : Set.of();
+        for (JsonNode clause : request.path("query").path("bool").path("filter")) {
+            clause.path("term").forEachEntry((field, term) -> {
+                long key = HashedDocument.keyOf(term.asString());
+                filters.add(document -> document.key(field) == key);
+            });
+            clause.path("range")
+                    .forEachEntry((field, ends) ->
+                            ends.forEachEntry((end, limit) -> filters.add(bound(field, end, limit.asDouble()))));
+        }
+        sortField = request.path("sort").path(0).propertyNames().stream()
+                .findFirst()
+                .orElse("");
+    }
+
+    /** What shows that an answer is wrong, whichever state of the index it came from. */
+    public Optional<String> flawIn(JsonNode answer) {
+        JsonNode hits = answer.path("hits").path("hits");
+        long total = totalIn(answer);
+        if (answer.path("timed_out").asBoolean(false)
+                || answer.path("_shards").path("failed").asInt(0) > 0) {
+            return Optional.of("the answer is partial");
+        }
+        if (hits.size() != Math.min(total, request.path("size").asInt())) {
+            return Optional.of(hits.size() + " hits came with a total of " + total);
+        }
+        Set<String> ids = new HashSet<>();
+        double previous = Double.NEGATIVE_INFINITY;
+        for (JsonNode hit : hits) {
+            String id = hit.path("_id").asString("");
+            HashedDocument source = HashedDocument.ofHit(hit);
+            if (!ids.add(id)) {
+                return Optional.of(id + " is listed twice");
+            }
+            if (!passesFilters(source)
+                    || (!words.isEmpty()
+                            && Collections.disjoint(
+                                    words,
+                                    split(hit.path("_source").path("title").asString(""))))) {
+                return Optional.of("the source of " + id + " does not match");
+            }
+            double place = isSorted() ? sortValue(source) : -hit.path("_score").asDouble(0);
+            if (place < previous) {
+                return Optional.of(id + " is out of order");
+            }
+            previous = place;
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public String toString() {
+        return request.toString();
+    }
+
+    static long totalIn(JsonNode answer) {
+        return answer.path("hits").path("total").path("value").asLong(-1);
+    }
+
+    /** The words of a generated title, which has only small letters and spaces. */
+    static List<String> split(String title) {
+        return List.of(title.split(" ", -1));
+    }
+
+    /** A title must have one of these, if there are any. */
+    Set<String> words() {
+        return words;
+    }
+
+    JsonNode aggregations() {
+        return request.path("aggs");
+    }
+
+    boolean passesFilters(HashedDocument document) {
+        for (Predicate<HashedDocument> filter : filters) {
+            if (!filter.test(document)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean isSorted() {
+        return !sortField.isEmpty();
+    }
+
+    double sortValue(HashedDocument document) {
+        return document.number(sortField.hashCode());
+    }
+
+    private static Predicate<HashedDocument> bound(String field, String end, double limit) {
+        long name = field.hashCode();
+        return switch (end) {
+            case "gt" -> document -> document.number(name) > limit;
+            case "gte" -> document -> document.number(name) >= limit;
+            case "lt" -> document -> document.number(name) < limit;
+            case "lte" -> document -> document.number(name) <= limit;
+            default -> throw new IllegalArgumentException("a range has no end '" + end + "'");
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package dev.shardlog.bench.verdict;
+
+import dev.shardlog.bench.Calls;
+import dev.shardlog.bench.Stage;
+import dev.shardlog.bench.load.Catalog;
+import dev.shardlog.bench.scenario.Scenario;
+import dev.shardlog.bench.scenario.SearchKind;
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.protocol.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Some searches of each kind in a scenario's mix, whose answers after the load are held against the replay. They are
+ * drawn before the first write, so that the replay can keep a bit for each in place of a document's title.
+ */
+final class SearchSample {
+    private static final int OF_EACH_KIND = Long.SIZE / SearchKind.values().length;
+
+    private final Stage stage;
+    private final List<Question> questions = new ArrayList<>();
+    /** For each word, a bit for each question that seeks it. */
+    private final Map<String, Long> seekers = new HashMap<>();
+
+    SearchSample(Stage stage) {
+        this.stage = stage;
+        Scenario.Queries queries = stage.scenario().queries();
+        Catalog catalog = stage.workload().catalog();
+        RandomGenerator random = stage.random("sample of searches");
+        for (SearchKind kind : SearchKind.values()) {
+            boolean asked = queries != null && queries.mix().share(kind) > 0 && catalog.isGenerated();
+            for (int i = 0; asked && i < OF_EACH_KIND; i++) {
+                ObjectNode request = (ObjectNode) ApiJson.MAPPER.readTree(catalog.search(kind, random));
+                Question question =
+                        new Question(request.put("track_total_hits", true).toString());
+                question.words().forEach(word -> seekers.merge(word, 1L << questions.size(), (a, b) -> a | b));
+                questions.add(question);
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return questions.isEmpty();
+    }
+
+    /** A bit for each question that seeks a word of this title. Any thread may call. */
+    long seekersOf(String title) {
+        long bits = 0;
+        if (!seekers.isEmpty()) {
+            for (String word : Question.split(title)) {
+                bits |= seekers.getOrDefault(word, 0L);
+            }
+        }
+        return bits;
+    }
+
+    /**
+     * Judges this part's shards, once all parts have stopped writing and the replays are closed. A part cannot judge
+     * counts alone, so it returns a checksum of its {@link Recount#surplus}. Those of all parts must add up to 0.
+     */
+    long compare() throws InterruptedException {
+        Calls.insist(() -> stage.api().refresh(stage.index()));
+        List<Recount> recounts = new ArrayList<>();
+        for (Question question : questions) {
+            JsonNode answer = Calls.insist(() -> stage.api().search(stage.index(), question.toString()));
+            recounts.add(new Recount(
+                    question, answer, id -> stage.part().has(Write.shardOf(stage.index(), id, stage.shards()))));
+        }
+        for (int shard : stage.ownShards()) {
+            stage.history().of(shard).replay().forEach((id, document) -> {
+                for (int i = 0; i < questions.size(); i++) {
+                    Question question = questions.get(i);
+                    if ((question.words().isEmpty() || (document.titleBits() >>> i & 1) == 1)
+                            && question.passesFilters(document)) {
+                        recounts.get(i).take(id, document);
+                    }
+                }
+            });
+        }
+        long checksum = 0;
+        for (int i = 0; i < questions.size(); i++) {
+            Question question = questions.get(i);
+            Map<String, Long> surplus = recounts.get(i).surplus(stage.part().leads());
+            Optional<String> flaw = recounts.get(i).flaw();
+            if (stage.part().count() > 1) {
+                for (Map.Entry<String, Long> count : surplus.entrySet()) {
+                    checksum += count.getValue() * Hashes.mix(i, count.getKey().hashCode());
+                }
+            } else if (!surplus.isEmpty()) {
+                flaw = Optional.of("the replay's counts are greater by " + surplus);
+            }
+            stage.verdict().check(Promise.SEARCHES_EQUAL_REPLAY, flaw.map(how -> how + ", for " + question));
+        }
+        return checksum;
+    }
+}
