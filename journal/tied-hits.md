@@ -33,6 +33,37 @@ another, and prevented that; it took 30,082, so that code is gone. Skipping the 
 much busier machine, where "everything, by price" took 827. Its first version lost hits when the last hit got a better value and a higher hash. The
 test passed until it was made to produce that.
 
+## What it cost under load
+
+On a quiet machine, the one-machine scenario's indexers took 11.4 to 13.3 cores at 8df87e4, against 9.9 to 11.6 in 0.2.0, and the whole run's query p99
+rose from about 450 ms to about 1,100. Flight recordings of a smaller run (two indexers, 30,000 writes and 300 queries a second, 35 s, on a
+very busy machine; two of 0.2.0 and three of later builds) showed no single cause. Threads' totals moved by a tenth between like runs.
+
+| Found | Size | Done |
+|---|---|---|
+| A search whose hits all tie ran its query again in each segment with a hit, for the score | 2% of the samples | It scores one hit, or none for filters (161d532) |
+| Searches waited while one read a segment's keys | 0.07 and 3.8 s of waits in two runs | A merge takes its segment's hashes (161d532). One run after: 0.16 s |
+| Each request decoded its index's name several times | 1% | A plain name is recognised by its bytes (bc5d6bd) |
+| Each refresh encodes every shard's newest page of rejections again, and each second counts them | 0.8% | Left |
+| Compiling | About half of the CPU of the first 10 s, in both releases | The warm-up now has searches that skip. Not measured |
+
+The checks of documents, `SearchMemory` and the hashing itself (0.4%) hardly showed. Scrubbing a snapshot begins after a minute, so these runs lack it.
+
+I guessed that Lucene's sorting collector was the main cost, and wrote a plain heap of scores and hashes. It gained nothing, and is gone. Median CPU
+microseconds of a search for 20 hits, over 200,000 of the scenario's products in six segments, one run each:
+
+| | Filter | Two words | `match_all` |
+|---|---|---|---|
+| Every hit scored again | 271 | 438 | 310 |
+| **One scored, or none** | 247 | 447 | 311 |
+| That, with a collector of our own | 272 | 433 | 301 |
+| Ties by document number, which is wrong | 243 | 372 | 97 |
+
+A stored column was not built: it could save only the hashing, and each write and merge would pay for it.
+
+Three alternating runs of 20 s against 0.2.0 at bc5d6bd, with load averages of 39 to 105, settled nothing: 3.9, 4.0 and 2.9 cores (the last fell
+behind) against 4.2, 3.6 and 4.0.
+
 ## Edges of buckets
 
 OpenSearch 3.5 counts a `float` of 19.99 under `to: 19.99`, and a histogram of 0.1 has keys like -2.9000000000000004. Its own filters disagree with

@@ -30,6 +30,8 @@ final class Script {
             () -> call("POST /shop/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
             () -> call("POST /shop/_count", "{" + match() + "}"),
             () -> search(match() + ",'sort':[{'price':'asc'}]"),
+            // A search skips once it has counted enough, and this catalog is too small for the usual limit.
+            () -> search((draw(2) == 0 ? match() : filter()) + ",'track_total_hits':false"),
             () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},'p':{'stats':{'field':'price'}}}"),
             () -> search("'query':{'match_phrase':{'about':'" + words(2) + "'}}"),
             () -> search("'query':{'match':{'title':{'query':'" + words(1) + "','fuzziness':1}}}"),
