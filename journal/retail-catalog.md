@@ -31,3 +31,12 @@ errs on the dear side for indexing. The sample is too small to tell whether the 
 
 A random walk of `add`s drifts away from any share in stock. A stock too large to run out would never change what a filter finds. So the stock goes round a ring of 100 levels,
 of which 85 are above 0, and a uniform start stays uniform. That takes the product's level, and repeating a text takes its edition: four bytes a product together.
+
+## Judging searches
+
+A search during the load may be stale, and the replay keeps only the newest state. So such an answer is held only against its own search, and the replay judges a sample after the load.
+The replay keeps no text: the sample is drawn first, and each document keeps a bit for each of its searches. The generators of a shared run each have only some shards, so they add up a checksum of their counts.
+
+One search could poll for all the changed prices, as it does for new documents. It would stop at the first replica to have a change, and so each probe polls alone, with a fixed `preference`.
+
+The tests were seen to fail with the sought words drawn from Z(20,000, 10), and with only a title's last word given to the replay. Without a `catalog`, 200,000 drawn writes have the same hash as in 0.2.0.
