@@ -99,6 +99,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
 | [Second readings](readings) | Each protocol was read line by line by someone who had not written it |
+| [Simulating everything](simulating-everything.md) | Gateways and indexers run in the simulator, and faults are aimed until a missing guard shows |
+| [The retail catalog](retail-catalog.md) | What it costs beside a real one, and how its searches are judged |
 | [Spot measurements](spot-measurements.md) | Loading a file, and following the runbook under load |
 
 ## Bugs

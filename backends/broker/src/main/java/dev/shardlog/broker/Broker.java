@@ -1,7 +1,7 @@
 package dev.shardlog.broker;
 
 import dev.shardlog.broker.store.BlockStore;
-import dev.shardlog.broker.store.Receipts;
+import dev.shardlog.broker.store.ReceiptFiles;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
@@ -37,7 +37,7 @@ public final class Broker {
         presence.report(Condition.STARTING);
         loop.when(
                 BlockStore.open(loop, disk, tuning.store(), this::isDead).thenCompose(store -> {
-                    Receipts receipts = new Receipts(loop, disk, store, gate::isOpen, gate::recent);
+                    ReceiptFiles receipts = new ReceiptFiles(loop, disk, store, gate::isOpen, gate::recent);
                     return receipts.start(presence.incarnation()).thenRun(() -> {
                         serve(network, store, receipts);
                         new Reconciler(new BrokerPeers(loop, network, registry), presence, store, receipts, tuning)
@@ -48,14 +48,15 @@ public final class Broker {
                 loop::fail);
     }
 
-    private void serve(Network network, BlockStore store, Receipts receipts) {
+    private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
         network.serve(AppendBlocks.class, request -> append(store, receipts, request));
         network.serve(SealSegment.class, request -> seal(store, receipts, request.segment()));
         network.serve(ReadBlocks.class, request -> read(store, request));
         network.serve(RepairBlocks.class, request -> repair(store, request.blocks()));
     }
 
-    private CompletableFuture<AppendBlocks.Synced> append(BlockStore store, Receipts receipts, AppendBlocks request) {
+    private CompletableFuture<AppendBlocks.Synced> append(
+            BlockStore store, ReceiptFiles receipts, AppendBlocks request) {
         // This is why a seal can live in memory: a broker that has forgotten one is another incarnation.
         if (request.incarnation() != presence.incarnation()) {
             throw Failure.conflict(presence.name() + " has restarted");
@@ -95,7 +96,7 @@ public final class Broker {
         return answer;
     }
 
-    private CompletableFuture<SealSegment.Holding> seal(BlockStore store, Receipts receipts, SegmentId segment) {
+    private CompletableFuture<SealSegment.Holding> seal(BlockStore store, ReceiptFiles receipts, SegmentId segment) {
         lapses.checkForPause();
         gate.seal(segment);
         return gate.settled(segment)

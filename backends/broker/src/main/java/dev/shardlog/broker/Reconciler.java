@@ -1,7 +1,7 @@
 package dev.shardlog.broker;
 
 import dev.shardlog.broker.store.BlockStore;
-import dev.shardlog.broker.store.Receipts;
+import dev.shardlog.broker.store.ReceiptFiles;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry;
@@ -33,7 +33,7 @@ final class Reconciler {
     private final Registry registry;
     private final Presence presence;
     private final BlockStore store;
-    private final Receipts receipts;
+    private final ReceiptFiles receipts;
     private final Refill refill;
     private final Relocator relocator;
 
@@ -46,7 +46,7 @@ final class Reconciler {
     private Supplier<List<Linked>> changes;
     private long lossesToDamage;
 
-    Reconciler(BrokerPeers peers, Presence presence, BlockStore store, Receipts receipts, BrokerTuning tuning) {
+    Reconciler(BrokerPeers peers, Presence presence, BlockStore store, ReceiptFiles receipts, BrokerTuning tuning) {
         this.loop = peers.loop();
         this.registry = peers.registry();
         this.presence = presence;

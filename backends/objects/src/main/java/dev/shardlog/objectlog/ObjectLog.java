@@ -48,7 +48,7 @@ public final class ObjectLog {
     private final Fences fences;
     private final BucketScans surveys;
     private final Fetcher fetcher;
-    private final Losses losses;
+    private final LostObjects losses;
     private UploadIntake intake;
 
     /** The bucket must be this backend's alone. */
@@ -60,7 +60,7 @@ public final class ObjectLog {
         surveys = new BucketScans(context, fences);
         BucketQueue reads = context.lane(PARALLEL_READS);
         fetcher = new Fetcher(context, reads);
-        losses = new Losses(context);
+        losses = new LostObjects(context);
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
         network.serve(SealUploads.class, this::seal);

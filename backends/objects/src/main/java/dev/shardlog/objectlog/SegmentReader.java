@@ -21,10 +21,10 @@ final class SegmentReader {
     private final BucketScans surveys;
     private final Fetcher fetcher;
     private final PackFinder packs;
-    private final Losses losses;
+    private final LostObjects losses;
     private long readingBytes;
 
-    SegmentReader(ServiceContext context, BucketScans surveys, Fetcher fetcher, PackFinder packs, Losses losses) {
+    SegmentReader(ServiceContext context, BucketScans surveys, Fetcher fetcher, PackFinder packs, LostObjects losses) {
         this.losses = losses;
         this.context = context;
         this.surveys = surveys;

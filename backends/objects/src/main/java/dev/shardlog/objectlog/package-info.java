@@ -13,7 +13,7 @@
  *       shared objects, and a {@code BucketScan} rebuilds it from the store. What a late listing leaves out, {@code
  *       GapSearch} finds by the rules of the {@code Watermark}.
  *   <li><b>Read.</b> {@code SegmentReader} starts a {@code BlockSearch}, which looks in the catalog and then asks
- *       {@code PackFinder}; {@code Fetcher} gets the bytes. {@code Losses} tells health what could not be found.
+ *       {@code PackFinder}; {@code Fetcher} gets the bytes. {@code LostObjects} tells health what could not be found.
  *   <li><b>Clean.</b> {@code Cleaner} deletes what is dead, {@code Compactor} regroups what lives long into packs of
  *       one shard, and {@code PackSweeper} deletes those.
  * </ul>

@@ -44,7 +44,7 @@ final class HostedPartition {
     /** What the machine ran out of, until the replica has caught up and committed again. */
     private @Nullable String shortage;
 
-    private @Nullable Replay replay;
+    private @Nullable ReplayWatch replay;
 
     HostedPartition(IndexerContext around, Partition partition, long bufferBytes) {
         this.around = around;
@@ -81,7 +81,7 @@ final class HostedPartition {
                 .when(
                         recovery.attempt(),
                         opened -> {
-                            replay = new Replay(around.loop(), opened);
+                            replay = new ReplayWatch(around.loop(), opened);
                             openedAt = opened.store().positions();
                             replica = new Replica(
                                     around,

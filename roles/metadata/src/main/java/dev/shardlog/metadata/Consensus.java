@@ -48,7 +48,7 @@ final class Consensus {
     private final RaftNode node;
 
     /** The ledger after the whole log, committed or not, while this member leads in {@link #aheadTerm}. */
-    private Ledger ahead = Ledger.EMPTY;
+    private ReplicatedState ahead = ReplicatedState.EMPTY;
 
     private int aheadTerm;
     private boolean closed;
@@ -213,7 +213,7 @@ final class Consensus {
         @Override
         public void installSnapshot(long index, List<Object> chunks) {
             applied = index;
-            feed.install((Ledger) chunks.getFirst());
+            feed.install((ReplicatedState) chunks.getFirst());
         }
 
         @Override

@@ -29,10 +29,13 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
             new Refusal(Failure.Kind.UNKNOWN, "the metadata store no longer remembers whether this was done", false);
 
     /** The answer holds once the decision is committed. */
-    record Ruling(Decision decision, Ledger after, @Nullable Refusal refusal) {}
+    record Ruling(
+            Decision decision,
+            ReplicatedState after,
+            @Nullable Refusal refusal) {}
 
     /** Decides a command that will follow {@code before} in the log. Only the leader's own commands have no stamp. */
-    Ruling decide(Ledger before, Command command, @Nullable Stamp stamp) {
+    Ruling decide(ReplicatedState before, Command command, @Nullable Stamp stamp) {
         Sessions sessions = before.sessions();
         if (stamp != null) {
             Sessions.Verdict first = sessions.verdictOf(stamp);

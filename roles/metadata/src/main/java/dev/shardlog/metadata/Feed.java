@@ -10,13 +10,13 @@ import java.util.concurrent.CompletableFuture;
 /** What this member has applied, with the latest patches that led to it. */
 final class Feed {
     private final RecentPatches recent;
-    private Ledger ledger = Ledger.EMPTY;
+    private ReplicatedState ledger = ReplicatedState.EMPTY;
 
     Feed(Loop loop, int capacity) {
         this.recent = new RecentPatches(loop, capacity);
     }
 
-    Ledger ledger() {
+    ReplicatedState ledger() {
         return ledger;
     }
 
@@ -34,7 +34,7 @@ final class Feed {
         return patch == null || patch.checksum() == ledger.checked().checksum();
     }
 
-    void install(Ledger snapshot) {
+    void install(ReplicatedState snapshot) {
         ledger = snapshot;
         recent.skipTo(snapshot.state().version());
     }

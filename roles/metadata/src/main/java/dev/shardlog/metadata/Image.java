@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param entries those that follow the snapshot, committed or not
  */
 record Image(int term, @Nullable Seat seat, Snapshot snapshot, List<Entry> entries) {
-    static final Image EMPTY = new Image(0, new Snapshot(0, 0, Ledger.EMPTY), List.of());
+    static final Image EMPTY = new Image(0, new Snapshot(0, 0, ReplicatedState.EMPTY), List.of());
 
     /** The members that this one last ran with, and its own address among them. */
     record Seat(List<Address> members, Address self) {
@@ -29,9 +29,9 @@ record Image(int term, @Nullable Seat seat, Snapshot snapshot, List<Entry> entri
     record Entry(long index, int term, Decision decision) {}
 
     /** The ledger after the entry at {@code index}, which is committed. */
-    record Snapshot(long index, int term, Ledger ledger) {
+    record Snapshot(long index, int term, ReplicatedState ledger) {
         Snapshot(long index, int term, ClusterState state) {
-            this(index, term, new Ledger(CheckedState.of(state), Sessions.NONE));
+            this(index, term, new ReplicatedState(CheckedState.of(state), Sessions.NONE));
         }
 
         Snapshot after(List<Entry> later) {

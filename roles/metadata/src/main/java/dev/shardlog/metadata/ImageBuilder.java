@@ -61,7 +61,7 @@ final class ImageBuilder {
             case Change.Fold(long through) -> fold(snapshot.after(entries.subList(0, countThrough(through))));
             case Change.Part(Patch piece) -> parts.add(piece);
             case Change.Install(long index, int lastTerm, Sessions sessions) -> {
-                install(new Snapshot(index, lastTerm, new Ledger(parts.finish(), sessions)));
+                install(new Snapshot(index, lastTerm, new ReplicatedState(parts.finish(), sessions)));
                 parts = new StatePieces(release);
             }
             case Change.Sit(Image.Seat taken) -> seat = taken;

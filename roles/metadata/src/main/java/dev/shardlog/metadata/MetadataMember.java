@@ -191,7 +191,7 @@ public final class MetadataMember {
         parts.consensus().close();
         parts.store().close();
         running = null;
-        feed.install(Ledger.EMPTY);
+        feed.install(ReplicatedState.EMPTY);
         openGate();
     }
 

@@ -117,8 +117,8 @@ final class RaftCodec {
                         new Tip(offer.getSnapshotTerm(), offer.getSnapshotIndex()),
                         offer.getSnapshotChunk() == null
                                 ? null
-                                : offering.apply(
-                                        new Snapshot(offer.getSnapshotIndex(), offer.getSnapshotTerm(), (Ledger)
+                                : offering.apply(new Snapshot(
+                                        offer.getSnapshotIndex(), offer.getSnapshotTerm(), (ReplicatedState)
                                                 offer.getSnapshotChunk().getOperation())),
                         offer.getQuerySequenceNumber(),
                         offer.getFlowControlSequenceNumber());
@@ -133,7 +133,7 @@ final class RaftCodec {
     }
 
     /** {@code offered} is what the pieces of an {@link OfferSnapshot} came to, and otherwise null. */
-    RaftMessage decode(Address from, PeerMessage message, @Nullable Ledger offered) {
+    RaftMessage decode(Address from, PeerMessage message, @Nullable ReplicatedState offered) {
         Peer sender = new Peer(from);
         return switch (message) {
             case AskPreVote ask ->
@@ -225,7 +225,7 @@ final class RaftCodec {
                 .toList();
     }
 
-    private SnapshotChunk chunk(Tip tip, Ledger ledger) {
+    private SnapshotChunk chunk(Tip tip, ReplicatedState ledger) {
         return models.createSnapshotChunkBuilder()
                 .setIndex(tip.index())
                 .setTerm(tip.term())

@@ -37,7 +37,7 @@ final class RaftStorage implements RaftStore {
     /** A snapshot is one chunk. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
-        store.addSnapshot(new Snapshot(chunk.getIndex(), chunk.getTerm(), (Ledger) chunk.getOperation()));
+        store.addSnapshot(new Snapshot(chunk.getIndex(), chunk.getTerm(), (ReplicatedState) chunk.getOperation()));
     }
 
     @Override

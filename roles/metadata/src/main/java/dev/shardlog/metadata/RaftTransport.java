@@ -95,14 +95,14 @@ final class RaftTransport implements Transport {
         node = message -> {};
     }
 
-    private RaftAnswer deliver(RaftCall call, @Nullable Ledger offered) {
+    private RaftAnswer deliver(RaftCall call, @Nullable ReplicatedState offered) {
         replies.clear();
         node.accept(codec.decode(call.from(), call.message(), offered));
         return new RaftAnswer(replies.isEmpty() ? null : replies.getFirst());
     }
 
     /** It may outlast its call. The library then answers the leader's next offer with the news that it has caught up. */
-    private CompletableFuture<Ledger> fetch(Address leader, Piece first) {
+    private CompletableFuture<ReplicatedState> fetch(Address leader, Piece first) {
         if (fetchingSnapshot) {
             throw Failure.retryable(self + " is fetching a snapshot already");
         }

@@ -125,7 +125,7 @@ final class DiskSpace {
     }
 
     /** Writes tombstones, at the cost of the spare file if need be. It blocks, on the janitor's thread. */
-    <T> T insist(Write<T> write, Janitor janitor) throws IOException {
+    <T> T insist(Write<T> write, FileCleaner janitor) throws IOException {
         try {
             return write.run();
         } catch (Failure full) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The names of the files that a start finds, by kind. */
 record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
     /** Deletes drafts, and moves any object out from under a name of the inventory. It blocks. */
-    static Folder survey(Disk disk, Janitor janitor) throws IOException {
+    static Folder survey(Disk disk, FileCleaner janitor) throws IOException {
         List<String> names = disk.names();
         Set<String> sheets = new LinkedHashSet<>();
         Set<String> objects = LinkedHashSet.newLinkedHashSet(names.size());
@@ -40,7 +40,7 @@ record Folder(boolean hasRootOrSpare, Set<String> sheets, Set<String> objects) {
      * Opens a file that is on no list, and renames it if it is misplaced. A misdirected write can put one file's header on
      * another, so a header in an odd place proves nothing alone. It blocks.
      */
-    static @Nullable ObjectFile openUnlisted(Disk disk, Janitor janitor, String name) throws IOException {
+    static @Nullable ObjectFile openUnlisted(Disk disk, FileCleaner janitor, String name) throws IOException {
         ObjectFile file = ObjectFile.open(disk, name);
         if (file == null || file.header().entries().isEmpty()) {
             return null;

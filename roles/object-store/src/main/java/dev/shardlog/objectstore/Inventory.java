@@ -82,7 +82,7 @@ final class Inventory {
 
     private final Loop loop;
     private final Disk disk;
-    private final Janitor janitor;
+    private final FileCleaner janitor;
     private final int linesPerSheet;
     private final List<Sheet> sheets = new ArrayList<>();
     private final SequencedSet<Item> loose = new LinkedHashSet<>();
@@ -97,7 +97,7 @@ final class Inventory {
     /** Only the janitor's thread touches it, once loading has ended. */
     private int rootChecksum;
 
-    Inventory(Loop loop, Disk disk, Janitor janitor, int linesPerSheet) {
+    Inventory(Loop loop, Disk disk, FileCleaner janitor, int linesPerSheet) {
         this.loop = loop;
         this.disk = disk;
         this.janitor = janitor;

@@ -54,7 +54,7 @@ final class LocalObjects {
     private final WorkerPool bulkWriter;
     private final WorkerPool readers;
     private final DiskSpace space;
-    private final Janitor janitor;
+    private final FileCleaner janitor;
     private final Inventory inventory;
     private final NavigableMap<String, Copy> copies = new TreeMap<>(KeyVersion.KEY_ORDER);
     private final NavigableSet<String> damaged = new TreeSet<>(KeyVersion.KEY_ORDER);
@@ -71,7 +71,7 @@ final class LocalObjects {
         this.bulkWriter = new WorkerPool(loop, "store-bulk", 1);
         this.readers = new WorkerPool(loop, "store-read", LANES);
         this.space = new DiskSpace(loop, disk, tuning.reserveBytes());
-        this.janitor = new Janitor(loop, disk, space, this::readmit);
+        this.janitor = new FileCleaner(loop, disk, space, this::readmit);
         this.inventory = new Inventory(loop, disk, janitor, PAGES_PER_SHEET * tuning.pageEntries());
         loadAll();
         disk.syncFolder(); // The last run may have died between a rename and its sync.

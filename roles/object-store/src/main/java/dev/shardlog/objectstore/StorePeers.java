@@ -112,6 +112,6 @@ final class StorePeers {
 
     /** Reads part of an object from whichever holders have it sound. */
     CompletableFuture<Fetched> fetch(KeyVersion entry, int offset, int length) {
-        return Fetch.start(loop, this, new StoreFetch(entry, offset, length));
+        return ObjectRead.start(loop, this, new StoreFetch(entry, offset, length));
     }
 }

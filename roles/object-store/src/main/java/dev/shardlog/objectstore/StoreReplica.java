@@ -158,7 +158,7 @@ final class StoreReplica {
                 entries,
                 entry -> obtainObject(entry, vital).exceptionally(error -> {
                     Failure failure = Failure.of(error);
-                    if (!Fetch.isLoss(failure) && !DiskSpace.isRefusal(failure)) {
+                    if (!ObjectRead.isLoss(failure) && !DiskSpace.isRefusal(failure)) {
                         throw failure;
                     }
                     local.addHollow(entry);

@@ -7,13 +7,13 @@ import java.util.random.RandomGenerator;
 
 /** In most seeds one machine's clock jumps by up to a year, which must do no harm. In the others many clocks jump, and only the log itself must stay right. */
 final class ClockFaults {
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final String victim;
     private final boolean onlyOne;
 
-    ClockFaults(Stage stage) {
+    ClockFaults(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

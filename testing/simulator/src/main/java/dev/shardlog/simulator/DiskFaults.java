@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * </ul>
  */
 final class DiskFaults {
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final boolean rots;
@@ -35,7 +35,7 @@ final class DiskFaults {
     private final Set<Role> shortOfOne = new HashSet<>();
     private final Map<String, SimDisk> oldDisks = new HashMap<>();
 
-    DiskFaults(Stage stage) {
+    DiskFaults(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

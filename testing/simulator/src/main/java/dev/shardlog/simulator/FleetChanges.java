@@ -15,12 +15,12 @@ final class FleetChanges {
     private static final int MOST_NODES = 30;
     private static final int HINDRANCE_MILLIS = 6000;
 
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final Set<String> dismissed = new HashSet<>();
 
-    FleetChanges(Stage stage) {
+    FleetChanges(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

@@ -22,12 +22,12 @@ final class LastCopy {
     /** A broker's receipts lag behind its blocks. */
     private static final Duration RECEIPTS = Duration.ofMillis(150);
 
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final World world;
     private final RandomGenerator random;
 
-    LastCopy(Stage stage) {
+    LastCopy(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.world = cluster.world();

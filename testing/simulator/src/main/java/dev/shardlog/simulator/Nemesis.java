@@ -19,7 +19,7 @@ public final class Nemesis {
     private final SimCluster cluster;
     private final World world;
     private final RandomGenerator random;
-    private final Stage stage;
+    private final FaultContext stage;
     private final Orders orders;
     private final DiskFaults disks;
     private final ClockFaults clocks;
@@ -30,7 +30,7 @@ public final class Nemesis {
         this.cluster = cluster;
         this.world = cluster.world();
         this.random = world.random();
-        this.stage = new Stage(cluster, clients);
+        this.stage = new FaultContext(cluster, clients);
         this.orders = new Orders(stage);
         this.disks = new DiskFaults(stage);
         this.clocks = new ClockFaults(stage);

@@ -16,12 +16,12 @@ import java.util.random.RandomGenerator;
 
 /** Messages between nodes, and calls to the object store, are lost, doubled, held and delivered late. */
 final class NetworkFaults {
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final World world;
 
-    NetworkFaults(Stage stage) {
+    NetworkFaults(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

@@ -27,9 +27,9 @@ final class OddUser {
         String op = odd.oneOf(List.of("upsert", "set", "add"));
         String both = ShopWriters.write("upsert", '"' + id + '"', odd.document()) + ","
                 + ShopWriters.write(op, odd.id(), op.equals("add") ? odd.amounts() : odd.document());
-        http.persist("POST /" + Shop.ODD + "/_append", ShopWriters.appendBody(producer, writes, both), answer -> {
+        http.persist("POST /" + ApiClients.ODD + "/_append", ShopWriters.appendBody(producer, writes, both), answer -> {
             if (answer.isOk()) {
-                acked.put(Shop.placeOf(answer.json().at("/acks/0")), id);
+                acked.put(ApiClients.placeOf(answer.json().at("/acks/0")), id);
             }
             done.run();
         });
@@ -37,18 +37,19 @@ final class OddUser {
 
     void update(Runnable done) {
         String body = "{\"doc\":" + odd.document() + ",\"doc_as_upsert\":true}";
-        http.send("POST /" + Shop.ODD + "/_update/" + http.node.random().nextInt(1, 3), body, answer -> done.run());
+        http.send(
+                "POST /" + ApiClients.ODD + "/_update/" + http.node.random().nextInt(1, 3), body, answer -> done.run());
     }
 
     void search(Runnable done) {
-        http.send("POST /" + Shop.ODD + "/_search", odd.search(), answer -> done.run());
+        http.send("POST /" + ApiClients.ODD + "/_search", odd.search(), answer -> done.run());
     }
 
     /** @param excused whether a place is on record as rejected, or has been cleaned up */
     void audit(Predicate<String> excused) {
         acked.forEach((place, id) -> {
             if (!excused.test(place)) {
-                http.await("GET /" + Shop.ODD + "/_doc/" + id + "?_source=false", "");
+                http.await("GET /" + ApiClients.ODD + "/_doc/" + id + "?_source=false", "");
             }
         });
     }

@@ -10,12 +10,12 @@ import java.util.random.RandomGenerator;
 
 /** What operators order: switches, waves, rollbacks and drains. */
 final class Orders {
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
     private final Clients clients;
 
-    Orders(Stage stage) {
+    Orders(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

@@ -6,11 +6,11 @@ import java.util.random.RandomGenerator;
 
 /** Any number of nodes crash, lose power or pause. */
 final class ProcessFaults {
-    private final Stage stage;
+    private final FaultContext stage;
     private final SimCluster cluster;
     private final RandomGenerator random;
 
-    ProcessFaults(Stage stage) {
+    ProcessFaults(FaultContext stage) {
         this.stage = stage;
         this.cluster = stage.cluster;
         this.random = cluster.world().random();

@@ -14,17 +14,17 @@ final class ShopReaders {
     private static final int PAGE = 7;
 
     private final Http http;
-    private final Ledger ledger;
+    private final ApiHistory ledger;
 
-    ShopReaders(Http http, Ledger ledger) {
+    ShopReaders(Http http, ApiHistory ledger) {
         this.http = http;
         this.ledger = ledger;
     }
 
     void get() {
-        String name = Shop.drawIndex(http.node.random());
-        String id = Shop.drawId(http.node.random());
-        Ledger.Moment began = ledger.now();
+        String name = ApiClients.drawIndex(http.node.random());
+        String id = ApiClients.drawId(http.node.random());
+        ApiHistory.Moment began = ledger.now();
         http.send("GET /" + name + "/_doc/" + id, "", answer -> {
             JsonNode json = answer.json();
             if (json.has("found")) {
@@ -41,9 +41,9 @@ final class ShopReaders {
     }
 
     void refreshAndSearch(Runnable done) {
-        String index = List.of(Shop.ORDERS, Shop.STOCK, Shop.SCRATCH)
+        String index = List.of(ApiClients.ORDERS, ApiClients.STOCK, ApiClients.SCRATCH)
                 .get(http.node.random().nextInt(3));
-        Ledger.Moment began = ledger.now();
+        ApiHistory.Moment began = ledger.now();
         http.send("POST /" + index + "/_refresh", "", refreshed -> {
             if (!refreshed.isOk()) {
                 done.run();
@@ -69,7 +69,7 @@ final class ShopReaders {
     /** For a read that has failed. Only the index that is being deleted may be missing. */
     private static boolean isDeleted(String name, Http.Answer answer) {
         answer.require(
-                answer.isTransient() || (answer.status() == 404 && name.equals(Shop.SCRATCH)),
+                answer.isTransient() || (answer.status() == 404 && name.equals(ApiClients.SCRATCH)),
                 "a sound read is not refused");
         return answer.status() == 404;
     }

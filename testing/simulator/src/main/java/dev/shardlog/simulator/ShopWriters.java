@@ -28,10 +28,10 @@ final class ShopWriters {
     }
 
     private final Http http;
-    private final Ledger ledger;
+    private final ApiHistory ledger;
     private final RandomGenerator random;
 
-    ShopWriters(Http http, Ledger ledger) {
+    ShopWriters(Http http, ApiHistory ledger) {
         this.http = http;
         this.ledger = ledger;
         this.random = http.node.random();
@@ -50,15 +50,18 @@ final class ShopWriters {
     }
 
     void delete(Runnable done) {
-        http.send("DELETE /" + Shop.STOCK + "/_doc/" + Shop.drawId(random), "", answer -> done.run());
+        http.send("DELETE /" + ApiClients.STOCK + "/_doc/" + ApiClients.drawId(random), "", answer -> done.run());
     }
 
     private List<Action> drawActions() {
         return Stream.generate(() -> {
                     long number = ledger.newWrite();
-                    String index = Shop.drawIndex(random);
+                    String index = ApiClients.drawIndex(random);
                     return new Action(
-                            number, index, index.equals(Shop.ORDERS) ? null : Shop.drawId(random), document(number));
+                            number,
+                            index,
+                            index.equals(ApiClients.ORDERS) ? null : ApiClients.drawId(random),
+                            document(number));
                 })
                 .limit(random.nextBoolean() ? 1 : random.nextInt(2, 6))
                 .toList();
@@ -112,11 +115,11 @@ final class ShopWriters {
                 Stream.generate(ledger::newWrite).limit(random.nextInt(1, 5)).toList();
         String writes = numbers.stream()
                 .map(number -> {
-                    int kind = name.equals(Shop.STOCK) ? random.nextInt(8) : 0;
+                    int kind = name.equals(ApiClients.STOCK) ? random.nextInt(8) : 0;
                     String doc = kind < 3
                             ? document(number)
                             : "{\"n\":" + number + (kind == 3 ? ",\"price\":\"ask us\"}" : "}");
-                    return write(kind > 3 ? "add" : "upsert", '"' + Shop.drawId(random) + '"', doc);
+                    return write(kind > 3 ? "add" : "upsert", '"' + ApiClients.drawId(random) + '"', doc);
                 })
                 .collect(Collectors.joining(","));
         String body = appendBody(producer, sequence, writes);

@@ -111,13 +111,14 @@ public final class Simulation {
         if (nemesis.keepsTrueTime()) {
             cluster.watch(new TimeWatch(cluster.node("operator")::wallMicros));
         }
-        Optional<Shop> shop = cluster.names(Role.INDEXER).isEmpty() ? Optional.empty() : Optional.of(new Shop(cluster));
+        Optional<ApiClients> shop =
+                cluster.names(Role.INDEXER).isEmpty() ? Optional.empty() : Optional.of(new ApiClients(cluster));
 
         nemesis.rage(FAULTS_FOR);
 
         registrar.stop();
         cluster.awaitGreen();
-        shop.ifPresent(Shop::close);
+        shop.ifPresent(ApiClients::close);
         Map<Integer, Long> tails = clients.finish();
         checkCopies(cluster, nemesis.rotsDisks() ? SECONDS_TO_MEND : 1);
         if (lags) {

@@ -7,7 +7,7 @@
  * happen. Once the faults stop, everything has to converge.
  *
  * <p>The nemesis draws from {@code Orders}, {@code ProcessFaults}, {@code NetworkFaults}, {@code DiskFaults}, {@code
- * ClockFaults} and {@code FleetChanges}. In a seed with indexers, the {@code Shop} uses the HTTP API and notes each answer
- * in the {@code Ledger}, which is judged at the end by a {@code Replay} of the log.
+ * ClockFaults} and {@code FleetChanges}. In a seed with indexers, the {@code ApiClients} uses the HTTP API and notes each answer
+ * in the {@code ApiHistory}, which is judged at the end by a {@code IndexModel} of the log.
  */
 package dev.shardlog.simulator;

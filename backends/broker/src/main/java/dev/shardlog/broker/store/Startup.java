@@ -79,8 +79,8 @@ final class Startup {
 
     private static List<String> list(Disk disk, long unusedId) throws IOException {
         long id = unusedId;
-        for (String name : Receipts.namesOn(disk)) {
-            Receipts.rescueBlocks(disk, name, id++);
+        for (String name : ReceiptFiles.namesOn(disk)) {
+            ReceiptFiles.rescueBlocks(disk, name, id++);
         }
         return disk.list();
     }

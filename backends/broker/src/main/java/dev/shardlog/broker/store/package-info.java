@@ -10,6 +10,6 @@
  * that are old, wasteful or damaged, and the {@code FileScrubber} looks for damage.
  *
  * <p>The {@code Salvager} runs a {@code FileScan} over each damaged file, to learn which blocks are really lost.
- * {@code Receipts} let the next run notice blocks that have vanished without trace.
+ * {@code ReceiptFiles} let the next run notice blocks that have vanished without trace.
  */
 package dev.shardlog.broker.store;

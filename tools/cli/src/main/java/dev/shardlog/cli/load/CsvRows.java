@@ -19,10 +19,10 @@ final class CsvRows {
 
     private final DocumentFile file;
     private final CsvLayout layout;
-    private final Documents documents;
+    private final RowBuilder documents;
     private final List<CsvColumn> columns = new ArrayList<>();
 
-    CsvRows(DocumentFile file, CsvLayout layout, Documents documents) {
+    CsvRows(DocumentFile file, CsvLayout layout, RowBuilder documents) {
         this.file = file;
         this.layout = layout;
         this.documents = documents;
@@ -156,7 +156,7 @@ final class CsvRows {
                 if (!cell.isBlank() && documents.holdsId(column.name())) {
                     documents.offerId(column.name(), cell.strip());
                 }
-                if (!cell.isBlank() && !column.name().equals(Documents.RESERVED_ID)) {
+                if (!cell.isBlank() && !column.name().equals(RowBuilder.RESERVED_ID)) {
                     column.write(cell, out);
                 }
             }

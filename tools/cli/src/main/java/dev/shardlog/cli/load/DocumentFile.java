@@ -45,7 +45,7 @@ public final class DocumentFile {
 
     /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
     public void read(RowSink sink) {
-        Documents documents = new Documents(name, options.idField(), sink);
+        RowBuilder documents = new RowBuilder(name, options.idField(), sink);
         try {
             try {
                 readInto(documents);
@@ -69,7 +69,7 @@ public final class DocumentFile {
         return Math.min(1, bytesRead / (double) Math.max(1, path.toFile().length()));
     }
 
-    private void readInto(Documents documents) throws IOException {
+    private void readInto(RowBuilder documents) throws IOException {
         String start = start().stripLeading();
         if (start.indexOf('\0') >= 0) {
             throw new Unreadable("it has NUL characters, so it is not text in " + options.encoding()

@@ -63,7 +63,7 @@ final class JsonRows {
 
     private static void readLine(StringBuilder line, long number, JsonShapes rows) {
         if (line.length() > MAX_ROW_CHARS) {
-            rows.reject(number, Documents.tooLarge());
+            rows.reject(number, RowBuilder.tooLarge());
             return;
         }
         try (JsonParser parser = JSON.createParser(line.toString())) {

@@ -32,18 +32,18 @@ final class JsonShapes {
             long line, @Nullable String id, @Nullable String problem) {}
 
     private final Shape shape;
-    private final Documents documents;
+    private final RowBuilder documents;
     private @Nullable String firstIndex;
     private @Nullable Action action;
     private @Nullable JsonNode actionJustRead;
 
-    JsonShapes(Shape shape, Documents documents) {
+    JsonShapes(Shape shape, RowBuilder documents) {
         this.shape = shape;
         this.documents = documents;
     }
 
     /** Reads the first value, and refuses a file that is one object around all its documents. */
-    static Shape shapeOf(Reader text, Documents documents) {
+    static Shape shapeOf(Reader text, RowBuilder documents) {
         try (JsonParser parser = JsonRows.JSON.createParser(text)) {
             boolean inArray = parser.nextToken() == JsonToken.START_ARRAY;
             if ((inArray ? parser.nextToken() : parser.currentToken()) != JsonToken.START_OBJECT) {
@@ -169,8 +169,8 @@ final class JsonShapes {
     }
 
     private void offerId(String id) {
-        if (documents.holdsId(Documents.RESERVED_ID)) {
-            documents.offerId(Documents.RESERVED_ID, id);
+        if (documents.holdsId(RowBuilder.RESERVED_ID)) {
+            documents.offerId(RowBuilder.RESERVED_ID, id);
         }
     }
 
@@ -183,7 +183,7 @@ final class JsonShapes {
                 copyDocument(parser, out);
             } else if (!value.isScalarValue() || value == JsonToken.VALUE_NULL) {
                 parser.skipChildren();
-            } else if (name.equals(Documents.RESERVED_ID)) {
+            } else if (name.equals(RowBuilder.RESERVED_ID)) {
                 offerId(parser.getString());
             } else if (name.equals("_index")) {
                 Optional.ofNullable(otherIndex(parser.getString())).ifPresent(documents::spoil);
@@ -219,7 +219,7 @@ final class JsonShapes {
                 }
             }
             boolean mayBeAction = shape == Shape.PLAIN && value == JsonToken.START_OBJECT && ACTIONS.contains(name);
-            if (name.equals(Documents.RESERVED_ID)) {
+            if (name.equals(RowBuilder.RESERVED_ID)) {
                 parser.skipChildren();
             } else if (copyField(name, parser, out)) {
                 wrapped = "it only wraps a list, '" + name + "'; load the list itself, as a JSON array";

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
  * What the clients of the HTTP API have sent and been told, to be judged against the log once it is complete. Each write
  * has a number of its own in the field {@code n}.
  */
-final class Ledger {
+final class ApiHistory {
     /**
      * What was known when a read began.
      *
@@ -44,7 +44,7 @@ final class Ledger {
     private final List<Reading> readings = new ArrayList<>();
     private int generation;
 
-    Ledger(int shards) {
+    ApiHistory(int shards) {
         this.acked = new ArrayList<>(Collections.nCopies(shards, 0L));
     }
 
@@ -93,24 +93,24 @@ final class Ledger {
 
     /** @param onlyId null for a search, which finds all of the index */
     void read(Http.Answer answer, Moment began, String index, @Nullable String onlyId, Map<String, Long> found) {
-        answer.require(Shop.generationOf(index) >= began.generation(), "an alias stands for its present index");
+        answer.require(ApiClients.generationOf(index) >= began.generation(), "an alias stands for its present index");
         readings.add(new Reading(answer, began, index, onlyId, found));
     }
 
-    void check(History history, Replay replay) {
+    void check(History history, IndexModel replay) {
         Map<Long, Place> logged = new HashMap<>();
         for (int shard = 0; shard < acked.size(); shard++) {
             for (LogRecord record : history.records(shard)) {
                 Write write = record.write();
-                if (Replay.covers(write.index())
+                if (IndexModel.covers(write.index())
                         && !write.index().equals(History.INDEX)
                         && write.op().isForDocument()
                         && write.op() != Op.DELETE) {
-                    long number = Replay.read(write).path("n").longValue();
+                    long number = IndexModel.read(write).path("n").longValue();
                     Place earlier = logged.put(number, new Place(shard, record.position()));
                     History.check(earlier == null, "write " + number + " is not doubled", shard, record.position());
                     History.check(
-                            Shop.generationOf(write.index()) >= generations.get((int) number),
+                            ApiClients.generationOf(write.index()) >= generations.get((int) number),
                             "a write that is sent after a swap goes to the new index, not " + write.index(),
                             shard,
                             record.position());

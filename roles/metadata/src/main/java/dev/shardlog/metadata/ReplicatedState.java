@@ -6,14 +6,14 @@ import dev.shardlog.cluster.Patch;
 import dev.shardlog.runtime.Failure;
 
 /** All that the members replicate: the cluster's state, which every node follows, and the sessions, which stay here. */
-record Ledger(CheckedState checked, Sessions sessions) {
-    static final Ledger EMPTY = new Ledger(CheckedState.UNCREATED, Sessions.NONE);
+record ReplicatedState(CheckedState checked, Sessions sessions) {
+    static final ReplicatedState EMPTY = new ReplicatedState(CheckedState.UNCREATED, Sessions.NONE);
 
     ClusterState state() {
         return checked.state();
     }
 
-    Ledger after(Decision decision) {
+    ReplicatedState after(Decision decision) {
         Patch patch = decision.patch();
         if (patch != null && patch.version() != checked.version() + 1) {
             throw Failure.invalid("version " + patch.version() + " of the metadata follows " + checked.version());
@@ -22,8 +22,8 @@ record Ledger(CheckedState checked, Sessions sessions) {
     }
 
     /** For a caller that has applied the patch already. */
-    Ledger after(Decision decision, CheckedState patched) {
+    ReplicatedState after(Decision decision, CheckedState patched) {
         Sessions.Receipt receipt = decision.receipt();
-        return new Ledger(patched, receipt == null ? sessions : sessions.with(receipt, checked.version()));
+        return new ReplicatedState(patched, receipt == null ? sessions : sessions.with(receipt, checked.version()));
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** The users of a cluster's HTTP API, who write, read, swap an alias and delete an index, all at once. */
-final class Shop {
+final class ApiClients {
     /** It has generated ids, and gets its fields from its documents. */
     static final String ORDERS = "orders";
 
@@ -42,7 +42,7 @@ final class Shop {
     private final SimCluster cluster;
     private final Http http;
     private final RandomGenerator random;
-    private final Ledger ledger;
+    private final ApiHistory ledger;
     private final ShopReaders readers;
     private final OddUser odd;
     private boolean open = true;
@@ -52,11 +52,11 @@ final class Shop {
     private int deletions;
 
     /** The cluster must be green. */
-    Shop(SimCluster cluster) {
+    ApiClients(SimCluster cluster) {
         this.cluster = cluster;
         this.http = new Http(cluster, "shop");
         this.random = http.node.random();
-        this.ledger = new Ledger(cluster.state().shards().size());
+        this.ledger = new ApiHistory(cluster.state().shards().size());
         this.readers = new ShopReaders(http, ledger);
         this.odd = new OddUser(http);
         ShopWriters writers = new ShopWriters(http, ledger);
@@ -178,7 +178,7 @@ final class Shop {
 
     /** Judges all that was answered, and what the indexes hold now, by the complete log. */
     void audit(History history) {
-        Replay replay = new Replay(history);
+        IndexModel replay = new IndexModel(history);
         ledger.check(history, replay);
         awaitGreenHealth();
         for (int shard = 0; shard < history.shards(); shard++) {
@@ -216,7 +216,7 @@ final class Shop {
     }
 
     /** Cleanup goes on meanwhile, and may take a rejection with its write. */
-    private void auditRejections(Replay replay) {
+    private void auditRejections(IndexModel replay) {
         Set<String> oddOnes = rejections(ODD);
         odd.audit(place -> oddOnes.contains(place) || isTrimmed(place));
         Set<String> listed = rejections(STOCK);
@@ -229,7 +229,7 @@ final class Shop {
         return http.await("GET /_log/rejections?limit=1000&index=" + index, "")
                 .path("rejections")
                 .valueStream()
-                .map(Shop::placeOf)
+                .map(ApiClients::placeOf)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 

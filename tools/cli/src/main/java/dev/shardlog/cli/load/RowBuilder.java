@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Builds one row after another as JSON, gives each its id, and hands it on. */
-final class Documents {
+final class RowBuilder {
     /** OpenSearch keeps this name for the id, so it cannot stay in the document. */
     static final String RESERVED_ID = "_id";
 
@@ -29,7 +29,7 @@ final class Documents {
     private int idRank;
     private boolean derivedAny;
 
-    Documents(String fileName, @Nullable String idField, RowSink sink) {
+    RowBuilder(String fileName, @Nullable String idField, RowSink sink) {
         this.fileName = fileName.getBytes(UTF_8);
         this.idField = idField;
         this.sink = sink;

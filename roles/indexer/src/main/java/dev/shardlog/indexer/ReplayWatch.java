@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Watches a replica until it has first caught up, in case it replays the log where a snapshot would serve better. */
-final class Replay {
+final class ReplayWatch {
     private static final Duration LONGEST_STALL = Duration.ofMinutes(1);
 
     private final Loop loop;
@@ -18,7 +18,7 @@ final class Replay {
     private final long[] positions;
     private final long[] movedNs;
 
-    Replay(Loop loop, Recovery.Opened opened) {
+    ReplayWatch(Loop loop, Recovery.Opened opened) {
         this.loop = loop;
         this.passedOver = opened.passedOver();
         this.positions = opened.store().positions().clone();

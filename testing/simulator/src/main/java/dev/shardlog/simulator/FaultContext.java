@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** What all faults share: the cluster, the faults that are under way, and the story so far. */
-final class Stage {
+final class FaultContext {
     final SimCluster cluster;
     final Clients clients;
     final List<String> story = new ArrayList<>();
@@ -22,7 +22,7 @@ final class Stage {
     private int active;
     private long lastFaultEndedNs;
 
-    Stage(SimCluster cluster, Clients clients) {
+    FaultContext(SimCluster cluster, Clients clients) {
         this.cluster = cluster;
         this.clients = clients;
         this.world = cluster.world();

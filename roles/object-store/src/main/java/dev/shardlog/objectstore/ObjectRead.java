@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * One read of part of an object. It asks the holders in turn, this node first, and passes over one that fails or is
  * slow. When no copy is sound, it asks them all for what is left of theirs, and pieces that together.
  */
-final class Fetch {
+final class ObjectRead {
     private static final Duration PATIENCE = Duration.ofMillis(200);
     private static final String LOST = "lost";
 
@@ -34,7 +34,7 @@ final class Fetch {
     private int salvagesEnded;
     private String reason = "";
 
-    private Fetch(Loop loop, StorePeers peers, StoreFetch request) {
+    private ObjectRead(Loop loop, StorePeers peers, StoreFetch request) {
         this.loop = loop;
         this.peers = peers;
         this.request = request;
@@ -43,7 +43,7 @@ final class Fetch {
     }
 
     static CompletableFuture<Fetched> start(Loop loop, StorePeers peers, StoreFetch request) {
-        Fetch fetch = new Fetch(loop, peers, request);
+        ObjectRead fetch = new ObjectRead(loop, peers, request);
         fetch.askNext();
         return fetch.result;
     }

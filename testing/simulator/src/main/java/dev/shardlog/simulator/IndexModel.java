@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** The model of the indexes: what a complete log means, worked out on plain maps. */
-final class Replay {
+final class IndexModel {
     /** @param n null while the document is absent */
     private record Version(long position, @Nullable Long n, double price) {}
 
     private final Map<String, Map<String, List<Version>>> indexes = new TreeMap<>();
     private final Set<String> rejections = new TreeSet<>();
 
-    Replay(History history) {
+    IndexModel(History history) {
         for (int shard = 0; shard < history.shards(); shard++) {
             for (LogRecord record : history.records(shard)) {
                 if (covers(record.write().index())) {
@@ -34,7 +34,7 @@ final class Replay {
 
     /** Of odd documents the model knows nothing, and keys are no documents. */
     static boolean covers(String index) {
-        return !index.equals(Shop.ODD) && !index.startsWith("_");
+        return !index.equals(ApiClients.ODD) && !index.startsWith("_");
     }
 
     static JsonNode read(Write write) {

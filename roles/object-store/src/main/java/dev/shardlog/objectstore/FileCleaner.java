@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * The one thread that deletes files and writes the inventory. It looks into a file before the file goes, since a
  * misplaced one may be the last copy of another object.
  */
-final class Janitor {
-    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+final class FileCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(FileCleaner.class);
 
     private final Loop loop;
     private final Disk disk;
@@ -35,7 +35,7 @@ final class Janitor {
     private List<HeldFile> unused = new ArrayList<>();
 
     /** {@code rescued} is given each sound file that was misplaced, on the loop and under a name of its own. */
-    Janitor(Loop loop, Disk disk, DiskSpace space, Consumer<ObjectFile> rescued) {
+    FileCleaner(Loop loop, Disk disk, DiskSpace space, Consumer<ObjectFile> rescued) {
         this.loop = loop;
         this.disk = disk;
         this.space = space;

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.MissingNode;
 
 /** The checks on the HTTP API's answers, tried on bad histories. */
-class LedgerTest {
+class ApiHistoryTest {
     private static final Http.Answer ANSWER = new Http.Answer("a request", 200, MissingNode.getInstance());
 
     private final History history = new History(1);
-    private final Ledger ledger = new Ledger(1);
+    private final ApiHistory ledger = new ApiHistory(1);
     private long tail;
 
     /** Returns the position. */
@@ -26,17 +26,17 @@ class LedgerTest {
 
     private long logAndAck() {
         long write = ledger.newWrite();
-        ledger.acked(write, 0, log(Shop.STOCK, write));
+        ledger.acked(write, 0, log(ApiClients.STOCK, write));
         return write;
     }
 
     private void check() {
-        ledger.check(history, new Replay(history));
+        ledger.check(history, new IndexModel(history));
     }
 
     @Test
     void catchesADoubledWrite() {
-        log(Shop.STOCK, logAndAck());
+        log(ApiClients.STOCK, logAndAck());
         assertThatThrownBy(this::check).hasMessageContaining("not doubled");
     }
 
@@ -50,7 +50,7 @@ class LedgerTest {
     void catchesARefusedWriteThatLands() {
         long write = ledger.newWrite();
         ledger.refused(write, ANSWER);
-        log(Shop.STOCK, write);
+        log(ApiClients.STOCK, write);
         assertThatThrownBy(this::check).hasMessageContaining("never lands");
     }
 
@@ -67,20 +67,20 @@ class LedgerTest {
     @Test
     void aReadMaySeeEitherSideOfAWriteThatOverlapsItButNothingOlder() {
         long first = logAndAck();
-        Ledger.Moment between = ledger.now();
+        ApiHistory.Moment between = ledger.now();
         long second = logAndAck();
-        ledger.read(ANSWER, between, Shop.STOCK, "a", Map.of("a", first));
-        ledger.read(ANSWER, between, Shop.STOCK, "a", Map.of("a", second));
+        ledger.read(ANSWER, between, ApiClients.STOCK, "a", Map.of("a", first));
+        ledger.read(ANSWER, between, ApiClients.STOCK, "a", Map.of("a", second));
         assertThatCode(this::check).doesNotThrowAnyException();
-        ledger.read(ANSWER, ledger.now(), Shop.STOCK, "a", Map.of("a", first));
+        ledger.read(ANSWER, ledger.now(), ApiClients.STOCK, "a", Map.of("a", first));
         assertThatThrownBy(this::check).hasMessageContaining("a read is fresh");
     }
 
     @Test
     void catchesASearchThatLeavesADocumentOut() {
         long write = logAndAck();
-        assertThat(new Replay(history).documents(Shop.STOCK, 0)).isEqualTo(Map.of("a", write));
-        ledger.read(ANSWER, ledger.now(), Shop.STOCK, null, Map.of());
+        assertThat(new IndexModel(history).documents(ApiClients.STOCK, 0)).isEqualTo(Map.of("a", write));
+        ledger.read(ANSWER, ledger.now(), ApiClients.STOCK, null, Map.of());
         assertThatThrownBy(this::check).hasMessageContaining("a read is fresh");
     }
 }

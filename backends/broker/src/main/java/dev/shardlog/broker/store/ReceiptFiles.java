@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * No append waits for them, so they lag: by 50 ms, or by a second after a power loss. They never claim too much. One
  * file is overwritten while the other is at rest and synced, and they change places at each sync.
  */
-public final class Receipts {
+public final class ReceiptFiles {
     private static final List<String> NAMES = List.of("receipts-a", "receipts-b");
 
     private static final Duration WRITE_GAP = Duration.ofMillis(50);
@@ -70,7 +70,7 @@ public final class Receipts {
     private boolean busy;
 
     /** @param appendedTo the open segments that this run has taken appends for */
-    public Receipts(
+    public ReceiptFiles(
             Loop loop,
             Disk disk,
             BlockStore store,

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * What readers and sealers have asked for in vain, for health to show. The service asks again by itself: a request that
  * fails twice is a loss, until it succeeds or its segment is dead.
  */
-final class Losses {
-    private static final Logger LOG = LoggerFactory.getLogger(Losses.class);
+final class LostObjects {
+    private static final Logger LOG = LoggerFactory.getLogger(LostObjects.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int MAX_SEGMENTS = 1024;
 
@@ -31,7 +31,7 @@ final class Losses {
 
     private final LinkedHashMap<SegmentId, String> lost = new LinkedHashMap<>();
 
-    Losses(ServiceContext context) {
+    LostObjects(ServiceContext context) {
         this.loop = context.loop();
         this.registry = context.registry();
         loop.schedule(PAUSE, this::askAgain);
