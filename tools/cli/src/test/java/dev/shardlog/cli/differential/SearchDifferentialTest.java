@@ -180,6 +180,12 @@ class SearchDifferentialTest {
     }
 
     private static void searchAtRandom(Twins twins, String index, Catalog catalog, int searches) {
+        assertThat(twins.ours
+                        .succeed("GET", "/" + index + "/_mapping", "")
+                        .at("/" + index + "/mappings/properties/price/type")
+                        .asString())
+                .as("a declared float stays one")
+                .isEqualTo("float");
         Requests requests = new Requests(new Random(SEED), mappingOf(twins, index), catalog);
         int withHits = 0;
         for (int i = 0; i < searches; i++) {
