@@ -62,6 +62,7 @@ public final class IndexStore {
     private final boolean inherited;
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
     private final KeyFilters filters = new KeyFilters();
+    private final TieHashes ties;
     private final IndexWriter writer;
     private final SearcherManager views;
     private final long bufferBytes;
@@ -89,6 +90,7 @@ public final class IndexStore {
             throws IOException {
         this.mostFieldsInMerge = mostFieldsInMerge;
         this.folder = folder;
+        this.ties = ties;
         this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
         this.owner = ownerOf(clusterId, partition);
         SegmentInfos commit = DirectoryReader.indexExists(folder) ? SegmentInfos.readLatestCommit(folder) : null;
@@ -125,13 +127,14 @@ public final class IndexStore {
         }
     }
 
-    /** Gives new segments their filters before a view shows them, so that the apply lane never waits for one. */
+    /** Gives new segments their filters and hashes before a view shows them, so that no write or search waits for those. */
     private final class Filtering extends SearcherFactory {
         @Override
         public IndexSearcher newSearcher(IndexReader reader, @Nullable IndexReader previous) throws IOException {
             long fields = 0;
             for (LeafReaderContext leaf : reader.leaves()) {
                 filters.of(leaf.reader());
+                ties.prepare(leaf.reader());
                 fields += leaf.reader().getFieldInfos().size();
             }
             fieldsInSegments = fields;

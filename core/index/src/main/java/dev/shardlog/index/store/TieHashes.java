@@ -15,8 +15,8 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link TieOrder#hash} of every document, 4 bytes each. A segment's are taken from its keys: by the merge that
- * makes it, or else when a search first needs them. Any thread may call.
+ * The {@link TieOrder#hash} of every document, 4 bytes each. A segment's are taken from its keys: before a view
+ * shows it, or, if it is very large and nothing has been searched, when a search first needs them. Any thread may call.
  */
 public final class TieHashes {
     private static final int BLOCK = 64;
@@ -84,10 +84,10 @@ public final class TieHashes {
         }
     }
 
-    /** Takes a merged segment before searches see it. They would all wait while the first read its keys. */
-    void prepare(LeafReader merged) throws IOException {
-        if (asked || merged.maxDoc() <= MOST_DOCUMENTS_UNASKED) {
-            tableOf(merged);
+    /** Takes a new segment before searches see it. They would all wait while the first read its keys. */
+    void prepare(LeafReader segment) throws IOException {
+        if (asked || segment.maxDoc() <= MOST_DOCUMENTS_UNASKED) {
+            tableOf(segment);
         }
     }
 
