@@ -30,6 +30,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The indexer role. It holds every partition that lists this node as a replica. It lives on the node's loop. */
 public final class Indexer {
@@ -58,6 +60,20 @@ public final class Indexer {
             Bucket bucket,
             IndexFolders folders,
             IndexerTuning tuning) {
+        this(loop, network, metadata, presence, log, bucket, folders, tuning, LoggerFactory.getLogger(Replica.class));
+    }
+
+    /** @param rejected hears of writes that could not be applied */
+    public Indexer(
+            Loop loop,
+            Network network,
+            Metadata metadata,
+            Presence presence,
+            LogSource log,
+            Bucket bucket,
+            IndexFolders folders,
+            IndexerTuning tuning,
+            Logger rejected) {
         this.around = new IndexerContext(
                 presence.name(),
                 loop,
@@ -70,7 +86,8 @@ public final class Indexer {
                 new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
-                loop.worker("chores"));
+                loop.worker("chores"),
+                rejected);
         this.presence = presence;
         this.searches = new Searches(
                 new SearchWorkers(loop, tuning.searchLanes(), () -> behind),

@@ -7,11 +7,13 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
+import org.slf4j.Logger;
 
 /**
  * What the parts of one indexer share.
  *
  * @param chores the lane for slow work that nothing urgent waits for: packing snapshots, hashing shards and scrubbing
+ * @param rejected hears of writes that could not be applied
  */
 record IndexerContext(
         String name,
@@ -25,4 +27,5 @@ record IndexerContext(
         FieldMemory fields,
         IndexerTuning tuning,
         Mappings mappings,
-        Worker chores) {}
+        Worker chores,
+        Logger rejected) {}

@@ -22,15 +22,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.lucene.search.IndexSearcher;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An open copy of one partition. Applying and indexing have a lane each, so a get never waits for a refresh. For each
  * shard, {@code committed <= searchable <= applied}.
  */
 final class Replica {
-    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
     private static final Duration ROOM_RETRY = Duration.ofMillis(200);
     private static final int REFUSALS_TO_REPORT = 50;
@@ -169,10 +166,11 @@ final class Replica {
         failedWrites += progress.failed();
         // At each doubling of the count, so that a bad feed cannot flood the log.
         if (Long.highestOneBit(failedWrites) > Long.highestOneBit(before)) {
-            LOG.warn(
-                    "{} writes could not be applied; the latest is at {}",
-                    failedWrites,
-                    Printable.line(progress.lastFailure()));
+            around.rejected()
+                    .warn(
+                            "{} writes could not be applied; the latest is at {}",
+                            failedWrites,
+                            Printable.line(progress.lastFailure()));
         }
     }
 

@@ -7,7 +7,6 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -17,14 +16,14 @@ import java.util.stream.Stream;
 
 /** The warm-up's requests: a shop's writes and queries, over a made-up catalog. Single quotes stand for double ones. */
 final class Script {
-    private static final int PRODUCTS = 20_000;
+    private static final int PRODUCTS = 48_000;
     private static final int WORDS = 2000;
-    private static final int CATEGORIES = 20;
+    private static final int CATEGORIES = 200;
     private static final int BATCH = 40;
+    private static final int DELIVERY = 4000;
     private static final int QUERIES_PER_ROUND = 8;
 
     private final Loop loop;
-    private final BitSet stocked = new BitSet();
     private final List<Supplier<Call>> rarer = List.of(
             () -> call("POST /shop/_bulk", several("", n -> bulkItem())),
             () -> call("POST /shop/_mget", "{'ids':[" + several(",", n -> "'" + id() + "'") + "]}"),
@@ -36,6 +35,8 @@ final class Script {
             () -> search("'query':{'match_phrase':{'about':'" + words(2) + "'}}"),
             () -> search("'query':{'match':{'title':{'query':'" + words(1) + "','fuzziness':1}}}"),
             () -> search("'query':{'range':{'stock':{'gte':" + draw(100) + "}}}"));
+
+    private int delivered;
 
     Script(Loop loop) {
         this.loop = loop;
@@ -68,6 +69,9 @@ final class Script {
     List<Call> round() {
         List<Call> calls =
                 new ArrayList<>(List.of(append(), rarer.get(draw(rarer.size())).get()));
+        if (delivered < PRODUCTS) {
+            calls.add(delivery());
+        }
         for (int i = 0; i < QUERIES_PER_ROUND; i++) {
             calls.add(call("GET /shop/_doc/" + id(), ""));
             calls.add(search(match()));
@@ -77,17 +81,26 @@ final class Script {
     }
 
     private Call append() {
-        String writes = several(",", n -> write(id()));
+        return append(several(",", n -> write(id())));
+    }
+
+    /** Lucene reads large segments with other code than small ones, so the first rounds fill the catalog. */
+    private Call delivery() {
+        delivered += DELIVERY;
+        return append(IntStream.range(delivered - DELIVERY, delivered)
+                .mapToObj(id -> "{'id':'" + id + "','op':'upsert','doc':" + product() + "}")
+                .collect(Collectors.joining(",")));
+    }
+
+    private Call append(String writes) {
         return call(
                 "POST /shop/_append",
                 "{'producer':'" + ProducerId.issue(loop) + "','sequence':1,'writes':[" + writes + "]}");
     }
 
-    /** A change to an absent product would be rejected, and show in the node's log. */
+    /** Some changes meet an absent product. Their rejections are stored among the products, so that columns have gaps. */
     private String write(int id) {
-        int kind = stocked.get(id) ? draw(8) : Integer.MAX_VALUE;
-        stocked.set(id, kind != 0);
-        String write = switch (kind) {
+        String write = switch (draw(8)) {
             case 0 -> "'op':'delete'";
             case 1 -> "'op':'add','doc':{'stock':-1}";
             case 2, 3 -> "'op':'set','doc':{" + numbers() + "}";
@@ -104,7 +117,7 @@ final class Script {
 
     private String product() {
         return "{'title':'" + words(4 + draw(8)) + "','about':'" + words(draw(20)) + "','category':'c"
-                + draw(CATEGORIES) + "'," + numbers() + "}";
+                + skewed(CATEGORIES) + "'," + numbers() + "}";
     }
 
     private String numbers() {

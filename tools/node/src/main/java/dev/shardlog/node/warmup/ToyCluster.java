@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.slf4j.helpers.NOPLogger;
 
 /** A real gateway, writer and indexers on one loop, with stand-ins for the rest. No shard is on both indexers. */
 final class ToyCluster {
@@ -79,7 +80,17 @@ final class ToyCluster {
             return;
         }
         LogSource log = LogSource.of(new LogReader(loop, own, metadata, backends, Duration.ofMillis(1)));
-        var _ = new Indexer(loop, own, metadata, presence, log, new SilentBucket(), IndexFolders.inMemory(), SMALL);
+        // Its rejected writes are no user's, so they stay out of the node's log.
+        var _ = new Indexer(
+                loop,
+                own,
+                metadata,
+                presence,
+                log,
+                new SilentBucket(),
+                IndexFolders.inMemory(),
+                SMALL,
+                NOPLogger.NOP_LOGGER);
     }
 
     private Presence join(String name, Role role) {
