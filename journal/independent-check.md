@@ -279,6 +279,19 @@ The 18 runs hold 1,200,057 acknowledged appended writes, 308,606 answered docume
 
 **Not checked:** the Java client, the meaning of queries, unreadable sectors, plans' guards, expired producers, `set retention`, upgrades from 0.1.0, bounded memory, and anything at full size.
 
+## The repeats after the second readings
+
+Each run had a virtual machine of 8 cores to itself.
+
+| Commit | Runs | Result |
+|---|---|---|
+| 135901d | The twelve seeded scenarios, seed 11 | Eleven passed. `power` had 15 late answers, none of them wrong, on full cores just after a power loss |
+| 135901d | `power` with seeds 21 to 24, by the checker as it was before it was adopted | One had 3 late answers, the slowest after 2.34 s. 0.2.0 passed all four, with 2.03 s at most |
+| 135901d | The soak, twice for 6 minutes: 177 faults, 115 switches, 3.6 million writes | Every promise was kept. 20 and 25% of the queries failed while indexers were away, and 19 and 20% in 0.2.0 |
+| d2ff5ff, the last code | The twelve, seed 31 | All passed |
+
+So late answers after a cold start remain, and may have become a little more likely.
+
 ## The review
 
 Read for missed interleavings: the virtual log, the writer, the reader, the client's lanes, the metadata's commands and gate, the
