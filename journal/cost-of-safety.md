@@ -56,3 +56,15 @@ One run with both changes, on a quiet machine, passed every check: 8.2 indexers'
 and 179 ms for the worst shard's p99 across the switch to objects. No run of 0.2.0 stood beside it. The changes cannot explain the fall in
 cores or in the switch's wait, so the machine was probably faster than for the runs at the top, and the two sets do not compare.
 The steady cost of about 8% stands, and the switch's 400 and 368 ms at 8df87e4 (284 and 266 in 0.2.0) are unexplained.
+
+## Side by side
+
+Two alternating runs each on a quiet machine are in [the manual](../docs/performance.md#this-release-beside-020). Two earlier sets of three ran on a host whose other tenants
+took up to 1,757 s of CPU from a run. The figure is the worst shard's p99 across the switch to objects, in ms, and the CPU that was taken, in s.
+
+| Set | 0.2.0 | The candidate |
+|---|---|---|
+| 8df87e4 | 284 (63), 364 (362), 266 (94) | 400 (53), 7,198 (824), 368 (7) |
+| A draft of f4a21cc | 388 (465), 8,552 (1,399), 4,219 (1,757) | 23,710 (1,569), 366 (220), 3,434 (1,075) |
+
+The first set showed a real loss, which led to the work above. The second shows only that both releases collapse when the machine is taken from them.
