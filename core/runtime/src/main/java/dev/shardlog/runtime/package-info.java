@@ -10,6 +10,7 @@
  * node.
  *
  * <p>The rest is built on those: a {@code Trigger} forms batches, {@code WorkerPool} and {@code Offload} spread work over
- * workers, and {@code Wire} encodes messages.
+ * workers, {@code PeerHealth} suspects and forgives peers, {@code Hedge} asks another when one is slow, and {@code Wire}
+ * encodes messages.
  */
 package dev.shardlog.runtime;
