@@ -1,6 +1,8 @@
 package dev.shardlog.host;
 
+import dev.shardlog.runtime.AwakeClock;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Worker;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -32,14 +34,21 @@ public final class EventLoop implements Loop, AutoCloseable {
     private static final long CLOSE_WAIT_SECONDS = 10;
 
     private final String name;
+    private final Timings timings;
+    private final AwakeClock awake = new AwakeClock(this);
     private final Consumer<Throwable> onFatal;
     private final SingleThreadIoEventLoop thread;
     private final RandomGenerator random;
     private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
     private final AtomicBoolean stopped = new AtomicBoolean();
 
-    /** After {@code onFatal} has been called, which happens at most once, the loop runs no more tasks. */
     public EventLoop(String name, Consumer<Throwable> onFatal) {
+        this(name, Timings.DEFAULT, onFatal);
+    }
+
+    /** After {@code onFatal} has been called, which happens at most once, the loop runs no more tasks. */
+    public EventLoop(String name, Timings timings, Consumer<Throwable> onFatal) {
+        this.timings = timings;
         this.name = name;
         this.onFatal = onFatal;
         // Incarnations and ids are drawn from it, so two runs must never share a seed.
@@ -64,6 +73,16 @@ public final class EventLoop implements Loop, AutoCloseable {
     public long wallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    @Override
+    public long awakeNs() {
+        return awake.nowNs();
+    }
+
+    @Override
+    public Timings timings() {
+        return timings;
     }
 
     @Override

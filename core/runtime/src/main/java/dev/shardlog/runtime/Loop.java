@@ -23,6 +23,14 @@ public interface Loop extends Executor {
     /** Microseconds since 1970. It may be wrong, or jump either way, so nodes date and age things by the cluster's time. */
     long wallMicros();
 
+    /**
+     * Monotonic time that passes only while this loop runs. A node that was paused or starved has heard nothing, and must not
+     * hold that against others, so it measures their silence by this clock. Read it only on the loop.
+     */
+    long awakeNs();
+
+    Timings timings();
+
     RandomGenerator random();
 
     /** Runs a task after the input that is ready now, which makes it the place to flush a batch. Any thread may call. */
@@ -39,6 +47,11 @@ public interface Loop extends Executor {
 
     default boolean hasElapsed(long sinceNs, Duration period) {
         return nowNs() - sinceNs >= period.toNanos();
+    }
+
+    /** Whether this loop has run for {@code period} since a reading of {@link #awakeNs}. */
+    default boolean hasBeenAwake(long sinceAwakeNs, Duration period) {
+        return awakeNs() - sinceAwakeNs >= period.toNanos();
     }
 
     /** Runs a task with {@code period} between runs, for as long as the node lives. */

@@ -1,7 +1,7 @@
 /**
  * Everything that protocol code may touch outside itself.
  *
- * <p>A protocol class lives on one {@link dev.shardlog.runtime.Loop}, which gives it time, randomness and timers. It
+ * <p>A protocol class lives on one {@link dev.shardlog.runtime.Loop}, which gives it time, {@link dev.shardlog.runtime.Timings}, randomness and timers. It
  * talks through a {@link dev.shardlog.runtime.Network}, and stores through a {@link dev.shardlog.runtime.Disk} from a
  * {@link dev.shardlog.runtime.Worker}. All futures complete on the loop, so there are no locks. A real process and
  * the simulator each supply these, and so run the same code.

@@ -61,7 +61,6 @@ final class Consensus {
             MemberStore store,
             Feed feed,
             Transfers transfers,
-            AwakeClock clock,
             MetadataTuning tuning,
             Runnable differs) {
         this.self = seat.self();
@@ -77,7 +76,7 @@ final class Consensus {
                 .setRestoredState(codec.restore(self, store.image()))
                 .setConfig(config(tuning))
                 .setExecutor(scheduler)
-                .setClock(RaftScheduler.clock(clock))
+                .setClock(scheduler.clock())
                 .setRandom(new Random(loop.random().nextLong()))
                 .setTransport(transport)
                 .setStore(new RaftStorage(loop, store))

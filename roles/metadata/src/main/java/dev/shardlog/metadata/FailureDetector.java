@@ -63,16 +63,14 @@ final class FailureDetector {
 
     private final Loop loop;
     private final Network network;
-    private final AwakeClock clock;
     private final Consensus consensus;
     private final Feed feed;
     private final Map<String, Watch> watches = new HashMap<>();
     private int ledTerm;
 
-    FailureDetector(Loop loop, Network network, AwakeClock clock, Consensus consensus, Feed feed) {
+    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed) {
         this.loop = loop;
         this.network = network;
-        this.clock = clock;
         this.consensus = consensus;
         this.feed = feed;
         loop.every(TICK, this::check);
@@ -83,7 +81,7 @@ final class FailureDetector {
         Member member = feed.state().members().get(beat.name());
         if (member != null && member.incarnation() == beat.incarnation()) {
             Watch watch = watch(member);
-            watch.silentSinceNs = clock.nowNs();
+            watch.silentSinceNs = loop.awakeNs();
             watch.heard = beat.condition();
             watch.walledOff |= watch.refusals >= REFUSALS_OF_THE_DEAD;
             watch.refusals = 0;
@@ -109,7 +107,7 @@ final class FailureDetector {
     /** Followers watch too, so that they know who has only just joined when they come to lead. */
     private void check() {
         noticeNewTerm();
-        long nowNs = clock.nowNs();
+        long nowNs = loop.awakeNs();
         List<Member> up = new ArrayList<>();
         List<Member> quiet = new ArrayList<>();
         for (Member member : feed.state().members().values()) {
@@ -171,7 +169,7 @@ final class FailureDetector {
         if (consensus.leads() && consensus.term() != ledTerm) {
             ledTerm = consensus.term();
             for (Watch watch : watches.values()) {
-                watch.silentSinceNs = clock.nowNs() + NEW_LEADER_NS;
+                watch.silentSinceNs = loop.awakeNs() + NEW_LEADER_NS;
                 watch.heard = null;
             }
         }
@@ -180,7 +178,7 @@ final class FailureDetector {
     private Watch watch(Member member) {
         Watch watch = watches.get(member.name());
         if (watch == null || watch.incarnation != member.incarnation()) {
-            watch = new Watch(member.incarnation(), clock.nowNs());
+            watch = new Watch(member.incarnation(), loop.awakeNs());
             watches.put(member.name(), watch);
         }
         return watch;

@@ -149,18 +149,9 @@ public final class MetadataMember {
         try {
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
-            AwakeClock clock = new AwakeClock(scope);
             Consensus consensus = new Consensus(
-                    scope,
-                    network,
-                    new Image.Seat(members, self),
-                    store,
-                    feed,
-                    transfers,
-                    clock,
-                    tuning,
-                    this::startAgain);
-            running = new Running(scope, store, consensus, new FailureDetector(scope, network, clock, consensus, feed));
+                    scope, network, new Image.Seat(members, self), store, feed, transfers, tuning, this::startAgain);
+            running = new Running(scope, store, consensus, new FailureDetector(scope, network, consensus, feed));
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {

@@ -36,8 +36,8 @@ final class RaftScheduler implements RaftNodeExecutor {
         this.flushNs = flushNs;
     }
 
-    static Clock clock(AwakeClock awake) {
-        InstantSource fast = () -> START.plusNanos(awake.nowNs() * SPEED);
+    Clock clock() {
+        InstantSource fast = () -> START.plusNanos(loop.awakeNs() * SPEED);
         return fast.withZone(ZoneOffset.UTC);
     }
 

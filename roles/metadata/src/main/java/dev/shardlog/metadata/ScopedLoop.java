@@ -1,6 +1,7 @@
 package dev.shardlog.metadata;
 
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.Timer;
@@ -27,6 +28,16 @@ final class ScopedLoop implements Loop {
     @Override
     public long wallMicros() {
         return loop.wallMicros();
+    }
+
+    @Override
+    public long awakeNs() {
+        return loop.awakeNs();
+    }
+
+    @Override
+    public Timings timings() {
+        return loop.timings();
     }
 
     @Override

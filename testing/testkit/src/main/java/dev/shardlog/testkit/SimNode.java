@@ -1,7 +1,9 @@
 package dev.shardlog.testkit;
 
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.AwakeClock;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ public final class SimNode implements Loop {
     private final World world;
     private final String name;
     private final SimDisk disk;
+    private final AwakeClock awake = new AwakeClock(this);
     private final SimNetwork network;
     private final RandomGenerator random;
 
@@ -97,6 +100,16 @@ public final class SimNode implements Loop {
     @Override
     public long wallMicros() {
         return EPOCH_MICROS + world.nowNs() / 1000 + skewMicros;
+    }
+
+    @Override
+    public long awakeNs() {
+        return awake.nowNs();
+    }
+
+    @Override
+    public Timings timings() {
+        return world.timings();
     }
 
     @Override

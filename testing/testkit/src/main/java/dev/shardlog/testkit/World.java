@@ -2,6 +2,7 @@ package dev.shardlog.testkit;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class World {
     private final List<Runnable> checks = new ArrayList<>();
     private final Wires wires = new Wires(this);
     private @Nullable AssertionError failure;
+    private Timings timings = Timings.DEFAULT;
     private long nowNs;
     private long scheduled;
     private long trace;
@@ -40,6 +42,15 @@ public final class World {
 
     public long nowNs() {
         return nowNs;
+    }
+
+    Timings timings() {
+        return timings;
+    }
+
+    /** Call it before any node starts. */
+    public void setTimings(Timings scaled) {
+        timings = scaled;
     }
 
     public Wires wires() {

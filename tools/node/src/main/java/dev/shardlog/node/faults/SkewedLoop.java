@@ -1,6 +1,7 @@
 package dev.shardlog.node.faults;
 
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -16,6 +17,16 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     @Override
     public long nowNs() {
         return real.nowNs();
+    }
+
+    @Override
+    public long awakeNs() {
+        return real.awakeNs();
+    }
+
+    @Override
+    public Timings timings() {
+        return real.timings();
     }
 
     @Override

@@ -1,0 +1,109 @@
+package dev.shardlog.runtime;
+
+import java.time.Duration;
+
+/**
+ * How long nodes wait for each other before they suspect, hedge or give up. None carries safety: one that is too short costs
+ * needless failovers, and one that is too long costs time in a fault. Protocol classes read them from {@link Loop#timings}.
+ *
+ * <p>A duration belongs here if it depends on the network's round trip, or must stay in order with one that does. Gaps that
+ * form batches, periods of background work and the deadlines that the API promises do not.
+ *
+ * @param scale multiplies every duration. At 1 they suit round trips of up to about 10 ms
+ */
+public record Timings(double scale) {
+    public static final double MAX_SCALE = 10;
+    public static final Timings DEFAULT = new Timings(1);
+
+    public Timings(double scale) {
+        if (!(scale >= 1 && scale <= MAX_SCALE)) {
+            throw Failure.invalid("the scale of timings must be from 1 to 10, not " + scale);
+        }
+        this.scale = scale;
+        ascending(
+                "a node is suspected only after several heartbeats", heartbeat().multipliedBy(3), nodeSilence());
+        ascending(
+                "a heartbeat can try every member in time",
+                heartbeat().plus(metadataHedge().multipliedBy(3)),
+                nodeSilence());
+        ascending("doubt makes the detector slower", nodeSilence(), patientSilence(), settling());
+        ascending(
+                "a leader is replaced only after several heartbeats",
+                raftHeartbeat().multipliedBy(3),
+                election());
+        ascending("a call to the metadata outlasts an election", election().multipliedBy(2), metadataCall());
+        ascending("an idle feed does not look like a lost one", feedPoll().multipliedBy(2), metadataSilence());
+    }
+
+    // The metadata store and its failure detector.
+
+    /** From the answer to a node's heartbeat to its next heartbeat. */
+    public Duration heartbeat() {
+        return millis(100);
+    }
+
+    /** The silence after which the metadata leader judges a node down. */
+    public Duration nodeSilence() {
+        return millis(700);
+    }
+
+    /** The same, when the silence has a likelier cause than death. */
+    public Duration patientSilence() {
+        return millis(2500);
+    }
+
+    /** How long a node that has just joined, or just come back, is judged with patience. */
+    public Duration settling() {
+        return millis(5000);
+    }
+
+    /** Between a Raft leader's heartbeats, and its resends. */
+    public Duration raftHeartbeat() {
+        return millis(100);
+    }
+
+    /** The silence of a Raft leader after which its followers elect another. */
+    public Duration election() {
+        return millis(600);
+    }
+
+    /** The silence of a metadata member after which a request goes to the next one as well. */
+    public Duration metadataHedge() {
+        return millis(100);
+    }
+
+    /** How long a request to the metadata is tried before its outcome is unknown. */
+    public Duration metadataCall() {
+        return millis(2000);
+    }
+
+    /** The longest that a member or a relay holds a poll for patches when nothing happens. */
+    public Duration feedPoll() {
+        return millis(300);
+    }
+
+    /** The time without an answer after which a node takes the metadata to be out of reach. */
+    public Duration metadataSilence() {
+        return millis(1500);
+    }
+
+    // Writers and the ownership of shards.
+
+    // Brokers.
+
+    // The object log and its bucket.
+
+    // Readers, indexers and searches.
+
+    // Producers.
+
+    private Duration millis(long unscaled) {
+        return Duration.ofNanos((long) (unscaled * scale * 1e6));
+    }
+
+    private static void ascending(String why, Duration... durations) {
+        for (int next = 1; next < durations.length; next++) {
+            Invariants.require(durations[next - 1].compareTo(durations[next]) < 0, why);
+        }
+    }
+}
