@@ -71,13 +71,21 @@ public final class SimCluster {
     private final Map<String, String> backendOf = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
+    private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
     private final boolean servesHttp;
+    private final int zones;
     private List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
 
-    /** Creates the cluster, and starts every node. */
+    /** Creates the cluster, and starts every node, each in a zone of its own. */
     public SimCluster(World world, Shape shape, String backend) {
+        this(world, shape, backend, 0);
+    }
+
+    /** Deals each role's nodes out to so many {@code zones}. */
+    public SimCluster(World world, Shape shape, String backend, int zones) {
+        this.zones = zones;
         this.world = world;
         this.bucket = new SimBucket(world);
         name(Role.METADATA, shape.metadata());
@@ -160,10 +168,10 @@ public final class SimCluster {
         Role role = roleOf(name);
         String backend = backendOf.getOrDefault(name, usualBackend(role));
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
-        Member self = new Member(name, role, name, backend, node.address(), "", 0, Registry.Liveness.UP);
+        Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
-            case METADATA -> parts.startMetadata(members);
+            case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();
             case WRITER -> parts.startWriter(servesHttp ? 16 : 1);
             case BROKER -> parts.startBroker(backend);
@@ -174,6 +182,26 @@ public final class SimCluster {
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
             gateways.put(name, parts.startGateway());
         }
+    }
+
+    private String zoneOf(String name) {
+        return zones == 0 ? name : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zones;
+    }
+
+    /** The nodes that share a zone with this one, itself included. */
+    public List<String> zone(String name) {
+        return names().stream()
+                .filter(other -> zoneOf(other).equals(zoneOf(name)))
+                .toList();
+    }
+
+    /** A metadata member that runs and believes that it leads. There must be one. */
+    public String leader() {
+        return names(Role.METADATA).stream()
+                .filter(name -> node(name).alive()
+                        && requireNonNull(metadataMembers.get(name)).leads())
+                .findFirst()
+                .orElseThrow();
     }
 
     private static String usualBackend(Role role) {

@@ -69,9 +69,10 @@ final class SimRoles {
         this.presence = presence;
     }
 
-    void startMetadata(List<Address> members) {
+    MetadataMember startMetadata(List<Address> members) {
         MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
         node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
+        return member;
     }
 
     void startCoordinator() {

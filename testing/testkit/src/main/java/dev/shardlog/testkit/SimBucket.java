@@ -339,6 +339,7 @@ public final class SimBucket {
 
         private <T> CompletableFuture<T> send(Verb verb, String key, Latency latency, long bytes, Supplier<T> action) {
             counts[ordinal(verb)]++;
+            node.cpu().chargeBucketCall(bytes);
             Call call = new Call(node.name(), verb, key);
             CompletableFuture<T> result = new CompletableFuture<>();
             Loop.Timer timer = node.schedule(

@@ -12,8 +12,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /** One process's end of the {@link Wires}. */
 public final class SimNetwork implements Network {
@@ -27,12 +27,12 @@ public final class SimNetwork implements Network {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
         CompletableFuture<R> result = new CompletableFuture<>();
         Loop.Timer timer = node.schedule(
                 timeout, () -> result.completeExceptionally(Failure.unknown(to.host() + " did not answer in time")));
-        Request<R> sent = (Request<R>) wires.copy(request, request.getClass());
+        Wires.Copy<Request<R>> sent = wires.copy(request, request.getClass());
+        node.cpu().chargeMessage(sent.bytes());
         Wires.Message back = new Wires.Message(to.host(), node.name(), request, true);
         Consumer<Runnable> reply = arrive -> wires.send(
                 back,
@@ -42,22 +42,29 @@ public final class SimNetwork implements Network {
                     }
                 },
                 () -> {});
-        UnaryOperator<R> copy = answer -> (R) wires.copy(answer, Wire.answerType(request.getClass()));
         wires.send(
                 new Wires.Message(node.name(), to.host(), request, false),
-                server -> server.when(
-                        server.network().answer(sent, part -> {
-                            R copied = copy.apply(part);
-                            reply.accept(() -> earlyParts.accept(copied));
-                        }),
-                        answer -> {
-                            R copied = copy.apply(answer);
-                            reply.accept(() -> {
+                server -> {
+                    BiConsumer<R, Consumer<R>> answerWith = (answer, receive) -> {
+                        Wires.Copy<R> copied = wires.copy(answer, Wire.answerType(request.getClass()));
+                        server.cpu().chargeMessage(copied.bytes());
+                        reply.accept(() -> {
+                            node.cpu().chargeMessage(copied.bytes());
+                            receive.accept(copied.value());
+                        });
+                    };
+                    server.cpu().chargeMessage(sent.bytes());
+                    server.when(
+                            server.network().answer(sent.value(), part -> answerWith.accept(part, earlyParts)),
+                            answer -> answerWith.accept(answer, copied -> {
                                 timer.cancel();
                                 result.complete(copied);
+                            }),
+                            failure -> {
+                                server.cpu().chargeMessage(0);
+                                reply.accept(() -> result.completeExceptionally(failure));
                             });
-                        },
-                        failure -> reply.accept(() -> result.completeExceptionally(failure))),
+                },
                 () -> reply.accept(
                         () -> result.completeExceptionally(Failure.unknown(to.host() + " refused the connection"))));
         return result;

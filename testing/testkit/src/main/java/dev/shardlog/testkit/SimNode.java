@@ -23,6 +23,7 @@ public final class SimNode implements Loop {
     private final World world;
     private final String name;
     private final SimDisk disk;
+    private final Cpu cpu;
     private final AwakeClock awake = new AwakeClock(this);
     private final SimNetwork network;
     private final RandomGenerator random;
@@ -40,6 +41,7 @@ public final class SimNode implements Loop {
         this.world = world;
         this.name = name;
         this.disk = disk;
+        this.cpu = new Cpu(world);
         this.network = new SimNetwork(this, world.wires());
         long seed = world.random().nextLong();
         this.random = new SplittableRandom(seed);
@@ -61,6 +63,11 @@ public final class SimNode implements Loop {
 
     public SimDisk disk() {
         return disk;
+    }
+
+    /** Work takes no time until this is given costs. */
+    public Cpu cpu() {
+        return cpu;
     }
 
     public boolean alive() {
@@ -119,20 +126,23 @@ public final class SimNode implements Loop {
 
     @Override
     public void execute(Runnable task) {
-        world.afterNs(0, () -> run(task));
+        world.afterNs(0, () -> run(name, task));
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
         AtomicReference<Runnable> pending = new AtomicReference<>(task);
-        world.after(
-                delay,
-                () -> run(() -> {
-                    Runnable due = pending.get();
-                    if (due != null) {
-                        due.run();
-                    }
-                }));
+        Runnable unlessCancelled = () -> {
+            Runnable due = pending.get();
+            if (due != null) {
+                due.run();
+            }
+        };
+        world.after(delay, () -> {
+            if (pending.get() != null) {
+                run(name, unlessCancelled);
+            }
+        });
         return () -> pending.set(null);
     }
 
@@ -161,8 +171,12 @@ public final class SimNode implements Loop {
         };
     }
 
-    /** Runs a task now as this process, unless it is dead or paused. */
-    void run(Runnable task) {
+    /** Runs a task as this process once its loop is free. {@code source} sent it, or is this process. */
+    void run(String source, Runnable task) {
+        cpu.submit(source, () -> runUnlessStopped(task));
+    }
+
+    private void runUnlessStopped(Runnable task) {
         if (!alive) {
             return;
         }

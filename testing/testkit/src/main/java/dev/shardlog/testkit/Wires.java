@@ -76,13 +76,17 @@ public final class Wires {
         encodes = false;
     }
 
-    Object copy(Object value, Type type) {
+    /** A value as its receiver gets it. Its size is 0 if it was not encoded. */
+    record Copy<T>(T value, int bytes) {}
+
+    @SuppressWarnings("unchecked")
+    <T> Copy<T> copy(T value, Type type) {
         if (!encodes) {
-            return value;
+            return new Copy<>(value, 0);
         }
         byte[] bytes = Wire.encode(value);
         require(bytes.length <= Network.MAX_MESSAGE_BYTES, "a message fits what a socket would carry");
-        return Wire.decode(bytes, 0, bytes.length, type);
+        return new Copy<>((T) Wire.decode(bytes, 0, bytes.length, type), bytes.length);
     }
 
     void attach(SimNode node) {
@@ -102,7 +106,7 @@ public final class Wires {
                 if (refusing && node != null && !node.alive()) {
                     refused.run();
                 } else if (node != null) {
-                    node.run(() -> receive.accept(node));
+                    node.run(message.from(), () -> receive.accept(node));
                 }
             });
         }
