@@ -1,5 +1,7 @@
 package dev.shardlog.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
@@ -85,7 +87,7 @@ public final class PartitionTrial {
     }
 
     private static boolean mustBeLive(SimCluster cluster, Partition partition, int shard) {
-        Segment open = cluster.state().shard(shard).chain().open();
+        Segment open = requireNonNull(cluster.state().shard(shard).chain().open());
         List<String> holders =
                 open.placement().holders().stream().map(Placement.Holder::name).toList();
         return cluster.names(Role.WRITER).stream().anyMatch(writer -> {
