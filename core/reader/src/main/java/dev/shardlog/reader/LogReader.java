@@ -29,11 +29,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads any shard from any position. Reads that wait at the tail share one poll for each writer. */
-public final class LogReader {
+public final class LogReader implements TailSource {
     private static final Duration POLL_WAIT = Duration.ofMillis(100);
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(700);
     private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
@@ -55,6 +56,7 @@ public final class LogReader {
     private final Trigger poll;
     private final Trigger hurry;
     private final List<Read> waiting = new ArrayList<>();
+    private final BitSet hurried = new BitSet();
 
     /** Polls are at least {@code pace} apart: a longer pace makes larger pages, and a shorter one fresher ones. */
     public LogReader(Loop loop, Network network, Metadata metadata, Function<String, Backend> backends, Duration pace) {
@@ -62,8 +64,8 @@ public final class LogReader {
         this.network = network;
         this.metadata = metadata;
         this.chains = new ChainReader(backends);
-        this.poll = new Trigger(loop, pace, this::poll);
-        this.hurry = new Trigger(loop, HURRIED_PACE, poll::hurry);
+        this.poll = new Trigger(loop, pace, () -> poll(read -> true));
+        this.hurry = new Trigger(loop, HURRIED_PACE, () -> poll(this::isHurried));
     }
 
     /**
@@ -79,6 +81,11 @@ public final class LogReader {
                 new CompletableFuture<>());
         enqueue(read);
         return read.page();
+    }
+
+    @Override
+    public CompletableFuture<Page> read(int shard, long from, int maxBytes, Duration wait) {
+        return read(shard, from, maxBytes, wait, false);
     }
 
     /**
@@ -123,20 +130,29 @@ public final class LogReader {
                         Failure.of(error).kind() == Failure.Kind.RETRYABLE ? inTurn.get() : failedFuture(error));
     }
 
-    /** Brings the next poll forward, because someone waits for a write that is known to be there. */
-    public void hurry() {
+    @Override
+    public void hurry(int shard) {
+        hurried.set(shard);
         hurry.request();
+    }
+
+    private boolean isHurried(Read read) {
+        return hurried.get(read.cursor().shard());
     }
 
     private void enqueue(Read read) {
         waiting.add(read);
         poll.request();
+        if (isHurried(read)) {
+            hurry.request();
+        }
     }
 
-    private void poll() {
+    private void poll(Predicate<Read> due) {
         ClusterState state = metadata.state();
-        List<Read> reads = List.copyOf(waiting);
-        waiting.clear();
+        List<Read> reads = waiting.stream().filter(due).toList();
+        waiting.removeIf(due);
+        reads.forEach(read -> hurried.clear(read.cursor().shard()));
         Map<Address, List<Read>> byWriter = new LinkedHashMap<>();
         for (Read read : reads) {
             try {

@@ -37,6 +37,10 @@ public final class Page {
         return batches.isEmpty();
     }
 
+    List<Batch> batches() {
+        return batches;
+    }
+
     /** The segment that holds all of the page, which must be labelled and not empty. */
     public Segment segment() {
         return requireNonNull(segment);

@@ -33,6 +33,8 @@ public record Timings(double scale) {
                 election());
         ascending("a call to the metadata outlasts an election", election().multipliedBy(2), metadataCall());
         ascending("an idle feed does not look like a lost one", feedPoll().multipliedBy(2), metadataSilence());
+        ascending("an idle relay does not look like a lost one", relayPoll().multipliedBy(2), relaySilence());
+        ascending("an idle shard does not look like a late one", relayRead(), relayLate());
     }
 
     // The metadata store and its failure detector.
@@ -94,6 +96,26 @@ public record Timings(double scale) {
     // The object log and its bucket.
 
     // Readers, indexers and searches.
+
+    /** The longest that an indexer holds a peer's poll for the tail of the log when nothing happens. */
+    public Duration relayPoll() {
+        return millis(50);
+    }
+
+    /** The time without an answer to that poll after which the peer reads from the writers. */
+    public Duration relaySilence() {
+        return millis(120);
+    }
+
+    /** The longest that the indexer's own read for its peers waits at the tail. */
+    public Duration relayRead() {
+        return millis(100);
+    }
+
+    /** The age of that read at which it tells them to ask the writer themselves. */
+    public Duration relayLate() {
+        return millis(200);
+    }
 
     // Producers.
 

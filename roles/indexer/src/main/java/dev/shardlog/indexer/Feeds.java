@@ -88,6 +88,15 @@ final class Feeds {
         }
     }
 
+    /** Someone waits for the writes below these floors, which are known to be in the log. */
+    void hurry(long[] applied, long[] floors) {
+        for (int slot = 0; slot < floors.length; slot++) {
+            if (applied[slot] < floors[slot]) {
+                log.hurry(shards.get(slot));
+            }
+        }
+    }
+
     /** Keeps a shard from being applied past a position, for a short while at most. */
     void hold(int slot, long stopAt) {
         Feed feed = feeds.get(slot);

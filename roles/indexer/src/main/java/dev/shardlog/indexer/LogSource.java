@@ -1,8 +1,11 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.reader.LogReader;
-import java.time.Duration;
+import dev.shardlog.reader.RelayedReader;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +23,20 @@ public interface LogSource {
     CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards);
 
     /** A hint that someone waits for a write that is already in the log. */
-    default void hurry() {}
+    default void hurry(int shard) {}
 
-    static LogSource of(LogReader reader) {
+    /** What it has counted, for the node's report. */
+    default Map<String, Long> figures() {
+        return Map.of();
+    }
+
+    /** Reads as the indexer with this name, which shares the work with the other copies in its zone. */
+    static LogSource of(Loop loop, Network network, Metadata metadata, String name, LogReader reader) {
+        RelayedReader tail = new RelayedReader(loop, network, reader, new Relays(loop, metadata, name));
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return reader.read(shard, from, maxBytes, Duration.ofSeconds(5), false)
-                        .thenApply(page -> new Slice(page.next(), page::records));
+                return tail.read(shard, from, maxBytes).thenApply(page -> new Slice(page.next(), page::records));
             }
 
             @Override
@@ -36,8 +45,13 @@ public interface LogSource {
             }
 
             @Override
-            public void hurry() {
-                reader.hurry();
+            public void hurry(int shard) {
+                tail.hurry(shard);
+            }
+
+            @Override
+            public Map<String, Long> figures() {
+                return Map.of("log_bytes_from_peers", tail.receivedBytes(), "log_bytes_to_peers", tail.servedBytes());
             }
         };
     }

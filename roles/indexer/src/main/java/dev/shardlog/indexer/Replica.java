@@ -243,7 +243,7 @@ final class Replica {
         }
         int slot = slotOf(get.shard());
         if (applied[slot] < get.tail()) {
-            around.log().hurry();
+            around.log().hurry(get.shard());
         }
         queuedGets++;
         return waiters.until(() -> applied[slot] >= get.tail())
@@ -259,9 +259,7 @@ final class Replica {
         for (int i = 0; i < slots.length; i++) {
             floors[slots[i]] = Math.max(floors[slots[i]], positions[i] + 1);
         }
-        if (!Positions.reach(applied, floors)) {
-            around.log().hurry();
-        }
+        feeds.hurry(applied, floors);
         return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> {
             Outcome[] found = new Outcome[slots.length];
             Arrays.setAll(found, i -> outcomes.at(slots[i], positions[i]));
@@ -279,9 +277,7 @@ final class Replica {
 
     /** Runs a task on the apply lane, once every write below these positions has been applied. */
     <T> CompletableFuture<T> onceApplied(long[] floors, Callable<T> task) {
-        if (!Positions.reach(applied, floors)) {
-            around.log().hurry();
-        }
+        feeds.hurry(applied, floors);
         return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> run(lanes.apply(), task));
     }
 

@@ -123,7 +123,7 @@ final class SimRoles {
                 network,
                 metadata,
                 checked.presence(),
-                LogSource.of(reader(Duration.ofMillis(20))),
+                LogSource.of(node, network, metadata, node.name(), reader(Duration.ofMillis(20))),
                 checked,
                 new SimFolders(node.disk()),
                 new IndexerTuning(Duration.ofMillis(600), 1L << node.random().nextInt(15, 21), 1 << 20, 2, 16 << 10));

@@ -62,8 +62,13 @@ final class IndexerRole {
                         host.network(),
                         host.metadata(),
                         bucket.presence(),
-                        LogSource.of(new LogReader(
-                                host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
+                        LogSource.of(
+                                host.loop(),
+                                host.network(),
+                                host.metadata(),
+                                host.presence().name(),
+                                new LogReader(
+                                        host.loop(), host.network(), host.metadata(), new Backends(host), READ_PACE)),
                         bucket,
                         IndexFolders.under(node.folder()),
                         IndexerTuning.forMachine(jvm.maxMemory(), softMaxHeapBytes(), jvm.availableProcessors()))

@@ -79,7 +79,8 @@ final class ToyCluster {
             CannedReplica.serveOn(own);
             return;
         }
-        LogSource log = LogSource.of(new LogReader(loop, own, metadata, backends, Duration.ofMillis(1)));
+        LogSource log = LogSource.of(
+                loop, own, metadata, name, new LogReader(loop, own, metadata, backends, Duration.ofMillis(1)));
         // Its rejected writes are no user's, so they stay out of the node's log.
         var _ = new Indexer(
                 loop,

@@ -217,7 +217,12 @@ class GatewayFuzzTest {
                 node.network(),
                 metadata,
                 join(node, metadata, Role.INDEXER),
-                LogSource.of(new LogReader(node, node.network(), metadata, any -> backend, Duration.ofMillis(5))),
+                LogSource.of(
+                        node,
+                        node.network(),
+                        metadata,
+                        name,
+                        new LogReader(node, node.network(), metadata, any -> backend, Duration.ofMillis(5))),
                 bucket.view(node),
                 new IndexFolders() {
                     @Override
