@@ -9,9 +9,7 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import dev.shardlog.testkit.Ports;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,20 +37,14 @@ final class RealStore implements AutoCloseable {
         this.folder = folder;
         nodes = new Running[count];
         for (int node = 0; node < count; node++) {
-            addresses.add(new Address(LOOPBACK, freePort()));
-            endpoints.add(URI.create("http://" + LOOPBACK + ":" + freePort()));
+            addresses.add(new Address(LOOPBACK, Ports.one()));
+            endpoints.add(URI.create("http://" + LOOPBACK + ":" + Ports.one()));
             ObjectStore.create(new FolderDisk(folderOf(node)));
         }
         for (int node = 0; node < count; node++) {
             start(node);
         }
         awaitWhole();
-    }
-
-    static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 
     Path folderOf(int node) {

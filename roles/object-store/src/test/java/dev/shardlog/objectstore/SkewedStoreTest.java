@@ -9,6 +9,7 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.Ports;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URI;
@@ -58,7 +59,7 @@ class SkewedStoreTest {
     @ValueSource(ints = {-3, 3})
     @Timeout(120)
     void aClientWhoseClockDiffersFromTheStoresIsRefusedOnlyOnce(int days) throws Exception {
-        Address address = new Address("127.0.0.1", RealStore.freePort());
+        Address address = new Address("127.0.0.1", Ports.one());
         BucketConfig config =
                 new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", RealStore.KEYS);
         Signatures signatures = new Signatures(RealStore.KEYS, Clock.offset(Clock.systemUTC(), Duration.ofDays(days)));

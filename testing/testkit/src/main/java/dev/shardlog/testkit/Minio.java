@@ -2,8 +2,6 @@ package dev.shardlog.testkit;
 
 import dev.shardlog.bucket.BucketConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +15,7 @@ public final class Minio implements AutoCloseable {
     private final BucketConfig config;
 
     public Minio(Path folder) throws IOException {
-        String address;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + free.getLocalPort();
-        }
+        String address = "127.0.0.1:" + Ports.one();
         config = new BucketConfig(List.of(URI.create("http://" + address)), "us-east-1", "logs", KEYS);
         Files.createDirectories(folder.resolve("data/logs")); // On one drive, a folder is a bucket.
         ProcessBuilder command = new ProcessBuilder(

@@ -4,6 +4,7 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,7 +26,11 @@ final class TestCommand extends CliCommand {
             maven.add("-DexcludedGroups=");
         }
         maven.add("verify");
-        if (!Checkout.find().maven(maven)) {
+        Checkout checkout = Checkout.find();
+        Instant start = Instant.now();
+        if (!checkout.maven(maven)) {
+            // Maven's own account of a failure lies far up, among the output of the modules that went on.
+            checkout.failedTestsSince(start).forEach(out::println);
             throw Failure.invalid("a linter or a test failed");
         }
         out.println("Every linter and test passed.");

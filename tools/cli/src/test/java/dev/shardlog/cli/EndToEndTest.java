@@ -16,6 +16,7 @@ import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.Minio;
+import dev.shardlog.testkit.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -48,8 +49,7 @@ class EndToEndTest {
     private static final int SHARDS = 4;
     private static final List<String> THERE_AND_BACK = List.of("brokers", "objects", "brokers");
 
-    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
-    private static final int PORT = 20100 + 30 * (int) (ProcessHandle.current().pid() % 29);
+    private static final int PORT = Ports.block();
 
     @TempDir
     Path dir;

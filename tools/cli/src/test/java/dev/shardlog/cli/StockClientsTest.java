@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.testkit.Ports;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
@@ -46,9 +47,7 @@ import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBui
 @Tag("outside")
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StockClientsTest {
-    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
-    private static final int PORT = Integer.getInteger(
-            "clients.port", 22000 + 30 * (int) (ProcessHandle.current().pid() % 29));
+    private static final int PORT = Ports.block();
 
     private static final int BATCH = 200;
     private static final int ROUNDS_PER_BACKEND = 3;

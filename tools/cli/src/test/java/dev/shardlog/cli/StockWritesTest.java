@@ -7,6 +7,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
+import dev.shardlog.testkit.Ports;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.http.HttpClient;
@@ -24,9 +25,7 @@ import tools.jackson.databind.JsonNode;
 /** What a client with no producer id is promised, on real processes. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StockWritesTest {
-    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
-    private static final int PORT = Integer.getInteger(
-            "writes.port", 23000 + 30 * (int) (ProcessHandle.current().pid() % 29));
+    private static final int PORT = Ports.block();
 
     private static final String BULK =
             "{\"index\":{}}\n{\"n\":1}\n".repeat(20) + "{\"index\":{\"_id\":\"a\"}}\n{\"n\":1}\n";

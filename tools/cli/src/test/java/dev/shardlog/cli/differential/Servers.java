@@ -9,6 +9,7 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -24,9 +25,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  * test gets them as a parameter, with {@code @ExtendWith(Servers.Shared.class)}, and uses index names of its own.
  */
 final class Servers implements AutoCloseable {
-    /** Below the ports that the system gives to outgoing connections, and apart from any concurrent run's. */
-    private static final int PORT = Integer.getInteger(
-            "differential.port", 21000 + 40 * (int) (ProcessHandle.current().pid() % 23));
+    private static final int PORT = Ports.block();
 
     static final class Shared implements ParameterResolver {
         @Override
