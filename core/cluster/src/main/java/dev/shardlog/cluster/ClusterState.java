@@ -33,6 +33,7 @@ public record ClusterState(
         NavigableMap<String, BackendSpec> backends,
         NavigableMap<String, Member> members,
         List<Shard> shards,
+        Layout layout,
         Order order,
         NavigableMap<String, Subscription> consumers,
         NavigableSet<Long> fences,
@@ -54,6 +55,7 @@ public record ClusterState(
             Collections.emptyNavigableMap(),
             Collections.emptyNavigableMap(),
             List.of(),
+            Layout.NONE,
             new Order(0),
             Collections.emptyNavigableMap(),
             Collections.emptyNavigableSet(),
@@ -157,6 +159,12 @@ public record ClusterState(
                 })
                 .sorted()
                 .toList();
+    }
+
+    /** Empty for a node that has none, or has never run. */
+    public String zoneOf(String name) {
+        Member member = members.get(name);
+        return member == null ? "" : member.zone();
     }
 
     public @Nullable Member ownerOf(int shard) {

@@ -10,7 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * A change to the {@link ClusterState}. The metadata leader applies it, at most once, and the others get the resulting
@@ -31,6 +33,7 @@ public sealed interface Command
                 CopyCommand,
                 ChainCommand,
                 ConsumerCommand,
+                LayoutCommand,
                 SettingsCommand {
     /** Changes the draft, or throws a {@link Failure}, in which case the draft is dropped. */
     void applyTo(Draft draft);
@@ -53,9 +56,26 @@ public sealed interface Command
             draft.format = draft.replaysOldLog() ? Release.FIRST_FORMAT : Release.CURRENT.format();
             backends.forEach(spec -> draft.backends().put(spec.name(), spec));
             for (int number = 0; number < settings.shards(); number++) {
-                draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY, number, List.of()));
+                draft.shards().add(new Shard(number, "", backend, 0, backend, Chain.EMPTY));
             }
-            ReplicaAssignment.deal(draft, indexerZones);
+            if (draft.replaysOldLog()) {
+                OldLayout.deal(draft, indexerZones);
+            } else if (!settings.expected(Role.INDEXER).isEmpty()) {
+                CleanupHolds.adopt(draft, firstLayout());
+            }
+        }
+
+        private Layout firstLayout() {
+            Map<String, String> zones = new TreeMap<>();
+            settings.expected(Role.INDEXER).forEach(name -> zones.put(name, indexerZones.getOrDefault(name, "")));
+            int count = PartitionCount.wanted(settings, zones, PartitionCount.Load.NONE);
+            List<Partition> empty =
+                    Layout.divide(IntStream.range(0, settings.shards()).boxed().toList(), count, 0);
+            List<List<String>> holders = ReplicaPlacement.choose(empty, settings.replicas(), zones, Set.of(), true);
+            List<Partition> placed = empty.stream()
+                    .map(each -> new Partition(each.id(), each.shards(), holders.get(each.id())))
+                    .toList();
+            return new Layout(1, placed, List.of(), count, false);
         }
     }
 

@@ -56,13 +56,15 @@ public sealed interface ConsumerCommand extends Command {
     record Rewind(String name, List<Integer> shards) implements ConsumerCommand {
         @Override
         public void applyTo(Draft draft) {
-            Subscription indexer = registered(draft, name, 0);
+            Subscription known = draft.before.consumers().get(name);
+            Subscription indexer = registered(draft, name, known != null && known.indexer() ? known.generation() : 0);
             NavigableMap<Integer, Long> needed = new TreeMap<>(indexer.positions());
             shards.forEach(shard -> needed.computeIfPresent(
                     shard,
                     (same, passed) ->
                             Math.min(passed, draft.before.shard(shard).chain().head())));
-            draft.consumers().put(name, new Subscription(0, indexer.indexer(), needed, indexer.owner()));
+            draft.consumers()
+                    .put(name, new Subscription(indexer.generation(), indexer.indexer(), needed, indexer.owner()));
         }
     }
 

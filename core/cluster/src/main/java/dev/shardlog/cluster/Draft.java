@@ -17,6 +17,7 @@ public final class Draft {
     final ClusterState before;
     int format;
     Settings settings;
+    Layout layout;
     ClusterState.Order order;
     List<Plan> plans;
     Command.@Nullable Signed signature;
@@ -34,6 +35,7 @@ public final class Draft {
         this.before = before;
         this.format = before.format();
         this.settings = before.settings();
+        this.layout = before.layout();
         this.order = before.order();
         this.plans = before.plans();
         this.history = before.history();
@@ -104,6 +106,7 @@ public final class Draft {
                 backends == null ? before.backends() : Collections.unmodifiableNavigableMap(backends),
                 members == null ? before.members() : Collections.unmodifiableNavigableMap(members),
                 shards == null ? before.shards() : Collections.unmodifiableList(shards),
+                layout,
                 order,
                 consumers == null ? before.consumers() : Collections.unmodifiableNavigableMap(consumers),
                 fences == null ? before.fences() : Collections.unmodifiableNavigableSet(fences),

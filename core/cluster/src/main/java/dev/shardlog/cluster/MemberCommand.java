@@ -74,20 +74,15 @@ public sealed interface MemberCommand extends Command {
         }
     }
 
-    /** The coordinator changes the replicas of a partition, unless they are no longer {@code from}. */
+    /** The coordinator of 0.2.0 or earlier changed the replicas of a partition, unless they were no longer {@code from}. */
     @WireName("Replicate")
     record Replicate(int partition, List<String> from, List<String> to) implements MemberCommand {
         @Override
         public void applyTo(Draft draft) {
-            if (draft.before.shard(partition).replicas().equals(from)) {
-                ReplicaAssignment.place(
-                        draft,
-                        draft.before.shards().stream()
-                                .filter(shard -> shard.partition() == partition)
-                                .map(Shard::number)
-                                .toList(),
-                        to);
+            if (!draft.replaysOldLog()) {
+                throw Failure.invalid("only an old log may hold this command");
             }
+            OldLayout.replicate(draft, partition, from, to);
         }
     }
 

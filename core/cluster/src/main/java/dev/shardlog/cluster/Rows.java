@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record Rows(
         @Nullable Settings settings,
         ClusterState.@Nullable Order order,
+        @Nullable Layout layout,
         @Nullable List<Plan> plans,
         @Nullable List<HistoryEvent> history,
         @Nullable Table<String, BackendSpec> backends,
@@ -59,6 +60,7 @@ record Rows(
         return new Rows(
                 ifChanged(before.settings(), after.settings()),
                 ifChanged(before.order(), after.order()),
+                ifChanged(before.layout(), after.layout()),
                 ifChanged(before.plans(), after.plans()),
                 ifChanged(before.history(), after.history()),
                 Table.between(before.backends(), after.backends()),
@@ -83,6 +85,7 @@ record Rows(
                 backends == null ? before.backends() : backends.applyTo(before.backends(), "backends", sum),
                 members == null ? before.members() : members.applyTo(before.members(), "members", sum),
                 shards == null ? before.shards() : shards.applyTo(before.shards(), count, sum),
+                replace("layout", blank.layout(), before.layout(), layout, sum),
                 replace("order", blank.order(), before.order(), order, sum),
                 consumers == null ? before.consumers() : consumers.applyTo(before.consumers(), "consumers", sum),
                 fences == null ? before.fences() : applyTo(before.fences(), fences, sum),

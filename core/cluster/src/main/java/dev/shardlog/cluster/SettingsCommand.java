@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Periods;
 import dev.shardlog.runtime.WireName;
@@ -10,7 +12,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SettingsCommand extends Command {
     /** An operator changes those that are not null, all or none. */
     @WireName("Configure")
-    record Configure(@Nullable Integer format, @Nullable Long retentionMillis) implements SettingsCommand {
+    record Configure(
+            @Nullable Integer format,
+            @Nullable Long retentionMillis,
+            @Nullable Integer replicas,
+            @Nullable Integer partitions)
+            implements SettingsCommand {
+        public Configure(@Nullable Integer format, @Nullable Long retentionMillis) {
+            this(format, retentionMillis, null, null);
+        }
+
         @Override
         public void applyTo(Draft draft) {
             if (format != null && format != draft.format) {
@@ -20,6 +31,26 @@ public sealed interface SettingsCommand extends Command {
                 draft.settings = draft.settings.retaining(retentionMillis);
                 draft.note(0, "set the retention to " + Periods.spell(retentionMillis));
             }
+            if (replicas != null || partitions != null) {
+                arrange(
+                        draft,
+                        requireNonNullElse(replicas, draft.settings.replicas()),
+                        requireNonNullElse(partitions, draft.settings.partitions()));
+            }
+        }
+
+        private static void arrange(Draft draft, int replicas, int partitions) {
+            if (draft.layout.isEmpty()) {
+                throw Failure.conflict("a cluster that was created without indexers has no replicas or partitions");
+            }
+            if (replicas != draft.settings.replicas()) {
+                draft.note(0, "set the replicas to " + Settings.spellCount(replicas));
+            }
+            if (partitions != draft.settings.partitions()) {
+                draft.note(0, "set the partitions to " + Settings.spellCount(partitions));
+            }
+            draft.settings = draft.settings.arranging(replicas, partitions);
+            draft.layout = draft.layout.outdated();
         }
 
         private static void raise(Draft draft, int format) {

@@ -11,18 +11,8 @@ import java.util.List;
  * @param desired the backend that an operator last ordered
  * @param order the version of that order; 0 if there has been none
  * @param target the backend that the coordinator has cleared the owner to use
- * @param partition the lowest of the shards that share a Lucene index with it; this never changes
- * @param replicas the indexers that hold its documents, the newest last
  */
-public record Shard(
-        int number,
-        String owner,
-        String desired,
-        long order,
-        String target,
-        Chain chain,
-        int partition,
-        List<String> replicas) {
+public record Shard(int number, String owner, String desired, long order, String target, Chain chain) {
     /** Whether its present owner has finished taking it over. */
     public boolean isOpen() {
         Segment open = chain.open();
@@ -55,22 +45,18 @@ public record Shard(
     }
 
     Shard ownedBy(String writer) {
-        return new Shard(number, writer, desired, order, target, chain.nextEpoch(), partition, replicas);
+        return new Shard(number, writer, desired, order, target, chain.nextEpoch());
     }
 
     Shard ordered(String backend, long version) {
-        return new Shard(number, owner, backend, version, target, chain, partition, replicas);
+        return new Shard(number, owner, backend, version, target, chain);
     }
 
     Shard cleared() {
-        return new Shard(number, owner, desired, order, desired, chain, partition, replicas);
+        return new Shard(number, owner, desired, order, desired, chain);
     }
 
     Shard with(Chain changed) {
-        return new Shard(number, owner, desired, order, target, changed, partition, replicas);
-    }
-
-    Shard heldBy(int inPartition, List<String> indexers) {
-        return new Shard(number, owner, desired, order, target, chain, inPartition, indexers);
+        return new Shard(number, owner, desired, order, target, changed);
     }
 }

@@ -25,19 +25,15 @@ record ShardRows(List<Group> groups, ChainPatches chains) {
             @Nullable String owner,
             @Nullable String desired,
             @Nullable Long order,
-            @Nullable String target,
-            @Nullable Integer partition,
-            @Nullable List<String> replicas) {
-        private static final Fields NONE = new Fields(null, null, null, null, null, null);
+            @Nullable String target) {
+        private static final Fields NONE = new Fields(null, null, null, null);
 
         static Fields between(Shard before, Shard after) {
             return new Fields(
                     Rows.ifChanged(before.owner(), after.owner()),
                     Rows.ifChanged(before.desired(), after.desired()),
                     Rows.ifChanged(before.order(), after.order()),
-                    Rows.ifChanged(before.target(), after.target()),
-                    Rows.ifChanged(before.partition(), after.partition()),
-                    Rows.ifChanged(before.replicas(), after.replicas()));
+                    Rows.ifChanged(before.target(), after.target()));
         }
 
         Shard applyTo(Shard before) {
@@ -47,9 +43,7 @@ record ShardRows(List<Group> groups, ChainPatches chains) {
                     requireNonNullElse(desired, before.desired()),
                     requireNonNullElse(order, before.order()),
                     requireNonNullElse(target, before.target()),
-                    before.chain(),
-                    requireNonNullElse(partition, before.partition()),
-                    requireNonNullElse(replicas, before.replicas()));
+                    before.chain());
         }
     }
 
@@ -123,7 +117,7 @@ record ShardRows(List<Group> groups, ChainPatches chains) {
     }
 
     private static Shard blank(int number) {
-        return new Shard(number, "", "", 0, "", Chain.EMPTY, number, List.of());
+        return new Shard(number, "", "", 0, "", Chain.EMPTY);
     }
 
     /** A shard without its segments, which are rows of their own. */

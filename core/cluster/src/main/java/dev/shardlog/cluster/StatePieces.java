@@ -1,7 +1,5 @@
 package dev.shardlog.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.Transfers.Piece;
 import dev.shardlog.log.Chain;
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * message or frame. An instance puts them together again.
  */
 public final class StatePieces {
-    private static final int NAME_BYTES = 64;
     private static final int SEGMENT_BYTES = 64;
     private static final int ROW_BYTES = 200;
     private static final int NUMBER_BYTES = 16;
@@ -124,11 +121,7 @@ public final class StatePieces {
         }
 
         private void deal(ShardRows.Group group) {
-            int replicas =
-                    requireNonNullElse(group.fields().replicas(), List.of()).size();
-            makeRoom(ROW_BYTES
-                    + (long) NAME_BYTES * replicas
-                    + (long) NUMBER_BYTES * group.shards().size());
+            makeRoom(ROW_BYTES + (long) NUMBER_BYTES * group.shards().size());
             groups.add(group);
         }
 
@@ -156,6 +149,7 @@ public final class StatePieces {
             pieces.add(new Rows(
                     first ? all.settings() : null,
                     first ? all.order() : null,
+                    first ? all.layout() : null,
                     first ? all.plans() : null,
                     first ? all.history() : null,
                     first ? all.backends() : null,

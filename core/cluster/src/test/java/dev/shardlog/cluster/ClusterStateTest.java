@@ -56,8 +56,9 @@ final class ClusterStateTest {
         state = ClusterState.UNCREATED;
         apply(new Command.Create(new Settings("test", 256, 2, 0, indexers), CREATE.backends(), "brokers", zones));
         assertThat(state.shards())
-                .allSatisfy(shard -> assertThat(
-                                shard.replicas().stream().map(zones::get).distinct())
+                .allSatisfy(shard -> assertThat(state.layout().replicasOf(shard.number()).stream()
+                                .map(zones::get)
+                                .distinct())
                         .hasSize(2));
     }
 
@@ -87,7 +88,7 @@ final class ClusterStateTest {
     }
 
     private void indexersPass(long position) {
-        state.shard(0).replicas().forEach(name -> apply(new ConsumerCommand.Pass(name, 0, Map.of(0, position))));
+        state.layout().replicasOf(0).forEach(name -> apply(new ConsumerCommand.Pass(name, 0, Map.of(0, position))));
     }
 
     @Test
@@ -96,7 +97,7 @@ final class ClusterStateTest {
                 .hasMessageContaining("not been created");
         assertRefused(CREATE, Failure.Kind.CONFLICT);
         assertThat(state.shards()).hasSize(4).allSatisfy(shard -> {
-            assertThat(shard.replicas()).hasSize(2).doesNotHaveDuplicates();
+            assertThat(state.layout().replicasOf(shard.number())).hasSize(2).doesNotHaveDuplicates();
             assertThat(state.needed(shard.number())).isZero();
         });
     }

@@ -12,7 +12,7 @@ final class ShardOrderTest {
 
     private List<Double> ranks(String... owners) {
         List<Shard> shards = IntStream.range(0, owners.length)
-                .mapToObj(number -> new Shard(number, owners[number], "", 0, "", Chain.EMPTY, number, List.of()))
+                .mapToObj(number -> new Shard(number, owners[number], "", 0, "", Chain.EMPTY))
                 .toList();
         return shards.stream().map(shard -> lineup.rank(shard.number(), shards)).toList();
     }

@@ -41,7 +41,7 @@ final class Access {
         if (!state.isCreated()) {
             return failedFuture(Failure.retryable("this node has not heard from the metadata yet"));
         }
-        return state.shard(0).replicas().isEmpty()
+        return state.layout().isEmpty()
                 ? failedFuture(Failure.invalid("this cluster was created with no indexers, so it is a plain log with no"
                         + " documents or search; read it with GET /_log/shards/N/records"))
                 : completedFuture(state);

@@ -52,7 +52,7 @@ final class Gets {
     }
 
     private CompletableFuture<IndexerMessages.Found> ask(IndexerMessages.GetDocument get) {
-        return replicas.any(access.metadata.state().shard(get.shard()).replicas(), again -> get);
+        return replicas.any(access.metadata.state().layout().replicasOf(get.shard()), again -> get);
     }
 
     /** Joins only a round that has not been sent, since an earlier answer might lack a write that this get must see. */

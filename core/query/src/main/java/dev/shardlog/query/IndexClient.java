@@ -137,7 +137,7 @@ public final class IndexClient {
                         .put("number_of_shards", Integer.toString(state.shards().size()))
                         .put(
                                 "number_of_replicas",
-                                Integer.toString(state.shard(0).replicas().size() - 1))
+                                Integer.toString(state.layout().replicasOf(0).size() - 1))
                         .put("provided_name", mapping.name());
             });
         });

@@ -91,15 +91,14 @@ final class OutcomeFinder {
         Map<Integer, List<Integer>> byPartition = new TreeMap<>();
         for (int place = 0; place < acks.size(); place++) {
             byPartition
-                    .computeIfAbsent(state.shard(acks.get(place).shard()).partition(), id -> new ArrayList<>())
+                    .computeIfAbsent(
+                            state.layout().partitionOf(acks.get(place).shard()).id(), id -> new ArrayList<>())
                     .add(place);
         }
         Map<List<String>, Question> questions = new LinkedHashMap<>();
         byPartition.forEach((id, places) -> {
             Question question = questions.computeIfAbsent(
-                    state.shard(acks.get(places.getFirst()).shard()).replicas().stream()
-                            .sorted()
-                            .toList(),
+                    state.layout().replicasOf(acks.get(places.getFirst()).shard()),
                     names ->
                             new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>()), new ArrayList<>()));
             question.places.addAll(places);

@@ -3,6 +3,7 @@ package dev.shardlog.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Rejection;
@@ -68,7 +69,8 @@ public final class RejectionFinder {
         }
 
         CompletableFuture<?> count() {
-            return Futures.all(Partition.all(state).stream().map(this::count).toList());
+            return Futures.all(
+                    state.layout().partitions().stream().map(this::count).toList());
         }
 
         private CompletableFuture<Partition> count(Partition partition) {
@@ -99,10 +101,11 @@ public final class RejectionFinder {
                     shard == from.shard() ? from.position() : 0,
                     indexes,
                     limit + 1 - found.size());
-            return replicas.any(state.shard(shard).replicas(), again -> request).thenCompose(listed -> {
-                found.addAll(listed.rejections());
-                return list(request.shard() + 1);
-            });
+            return replicas.any(state.layout().replicasOf(shard), again -> request)
+                    .thenCompose(listed -> {
+                        found.addAll(listed.rejections());
+                        return list(request.shard() + 1);
+                    });
         }
 
         private JsonReply render() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
@@ -155,14 +156,14 @@ final class Scatter {
     static boolean isAlike(ClusterState one, ClusterState other) {
         return one.version() == other.version()
                 || (Arrays.equals(Refreshes.floors(one), Refreshes.floors(other))
-                        && Partition.all(one).equals(Partition.all(other)));
+                        && one.layout().partitions().equals(other.layout().partitions()));
     }
 
     private List<Group> groups(ClusterState state) {
         if (state.version() != groupsVersion) {
             long[] floors = Refreshes.floors(state);
             Map<List<String>, List<IndexerMessages.Target>> byReplicas = new LinkedHashMap<>();
-            for (Partition partition : Partition.all(state)) {
+            for (Partition partition : state.layout().partitions()) {
                 long[] own = partition.shards().stream()
                         .mapToLong(shard -> floors[shard])
                         .toArray();

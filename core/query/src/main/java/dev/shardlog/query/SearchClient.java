@@ -83,7 +83,7 @@ public final class SearchClient {
     /** Has every replica of a shard hash its documents at one position, at or past the shard's present tail. */
     public CompletableFuture<JsonReply> digest(int shard) {
         return access.begin().thenCompose(state -> {
-            List<String> replicas = state.shard(shard).replicas();
+            List<String> replicas = state.layout().replicasOf(shard);
             return access.persist(() -> access.tailsOf(List.of(shard))
                     .thenCompose(found -> askAll(replicas, new IndexerMessages.HoldShard(shard))
                             .thenApply(held -> Math.max(Collections.max(held), requireNonNull(found.get(shard)))))

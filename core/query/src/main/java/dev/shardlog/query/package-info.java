@@ -3,7 +3,7 @@
  *
  * <p>Start at {@link dev.shardlog.query.SearchClient}, and at {@link dev.shardlog.query.Searching} for a search.
  * {@code SearchRequest} reads the request into the records of the package {@code query}. {@code Scatter} sends those to
- * a replica of each {@link dev.shardlog.query.Partition} ({@code ReplicaSelector} chooses and hedges), first to sum the
+ * a replica of each {@link dev.shardlog.cluster.Partition} ({@code ReplicaSelector} chooses and hedges), first to sum the
  * statistics if scores need them. {@code Ranking} merges the hits. {@code Refreshes} keeps the positions that every
  * search must reflect.
  *

@@ -12,8 +12,23 @@ import java.util.stream.Stream;
  * @param figures measurements by name, such as {@link #STORED_BYTES}
  * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
  * @param unwritable the shards of a writer that have an open segment, and yet acknowledge nothing
+ * @param copies the partitions of an indexer
  */
-public record Condition(String waitingFor, Map<String, Long> figures, List<String> problems, List<Integer> unwritable) {
+public record Condition(
+        String waitingFor,
+        Map<String, Long> figures,
+        List<String> problems,
+        List<Integer> unwritable,
+        List<Copy> copies) {
+    /**
+     * An indexer's copy of one partition.
+     *
+     * @param caughtUp whether it is ready for searches
+     * @param durable whether the bucket and the log could rebuild it as it is
+     * @param writes how many it has applied since the cluster was created
+     */
+    public record Copy(int partition, boolean caughtUp, boolean durable, long documents, long bytes, long writes) {}
+
     /** The log data on the disk of a broker or an object store. */
     public static final String STORED_BYTES = "stored_bytes";
 
@@ -37,6 +52,10 @@ public record Condition(String waitingFor, Map<String, Long> figures, List<Strin
         this(waitingFor, figures, problems, List.of());
     }
 
+    public Condition(String waitingFor, Map<String, Long> figures, List<String> problems, List<Integer> unwritable) {
+        this(waitingFor, figures, problems, unwritable, List.of());
+    }
+
     /** The same, with more figures and problems. */
     public Condition with(Map<String, Long> moreFigures, List<String> moreProblems) {
         if (moreFigures.isEmpty() && moreProblems.isEmpty()) {
@@ -48,7 +67,8 @@ public record Condition(String waitingFor, Map<String, Long> figures, List<Strin
                 waitingFor,
                 all,
                 Stream.concat(problems.stream(), moreProblems.stream()).toList(),
-                unwritable);
+                unwritable,
+                copies);
     }
 
     public boolean ready() {

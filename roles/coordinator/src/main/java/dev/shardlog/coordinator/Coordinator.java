@@ -7,6 +7,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.function.Function;
 public final class Coordinator {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final Duration PACE_EVERY = Duration.ofMillis(100);
+    private static final Duration ARRANGE_EVERY = Duration.ofSeconds(1);
     private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
 
     /** One kind of work, with at most one command in flight, so that a slow trim never delays a switch. */
@@ -43,7 +45,6 @@ public final class Coordinator {
 
     private final Loop loop;
     private final Metadata metadata;
-    private Map<String, Condition> conditions = Map.of();
 
     /** @param tails {@code LogReader::tails} */
     public Coordinator(
@@ -56,6 +57,7 @@ public final class Coordinator {
         this.metadata = metadata;
         startSwitching();
         startTrimming();
+        arrange(new ReplicaMover(loop::nowNs));
         startWeighing(tails);
         startPlacing(presence, new Drainer(loop, presence.name(), metadata, backends));
     }
@@ -87,26 +89,33 @@ public final class Coordinator {
         });
     }
 
-    /** Moves owners, replicas and history to where they belong, and reports what is still on its way. */
+    /** Moves owners and history to where they belong, and reports what is still on its way. */
     private void startPlacing(Presence presence, Drainer drainer) {
         Duty balancing = new Duty(new Balancer(loop)::plan);
         Duty endingDrains = new Duty(Drainer::finish);
         Duty departures = new Duty(Departures::plan);
-        Duty replicas = new Duty(state -> new ReplicaMover(state).plan(conditions));
         loop.every(TICK, () -> {
             balancing.run();
             drainer.run();
             endingDrains.run();
             departures.run();
-            if (new ReplicaMover(metadata.state()).hasWork()) {
-                loop.detach(metadata.conditions().thenAccept(latest -> {
-                    conditions = latest;
-                    replicas.run();
-                }));
-            }
             presence.report(
                     !metadata.state().isCreated() ? Condition.STARTING : new Condition(waitingFor(drainer), Map.of()));
         });
+    }
+
+    /** Fetching every node's report is the larger cost, so a layout at rest is looked at seldom. */
+    private void arrange(ReplicaMover mover) {
+        CompletableFuture<?> step = metadata.state().layout().isEmpty()
+                ? Done.now()
+                : metadata.conditions()
+                        .thenCompose(conditions -> mover.plan(metadata.state(), conditions)
+                                .map(metadata::commit)
+                                .orElseGet(() -> completedFuture(metadata.state())));
+        loop.after(
+                step,
+                () -> loop.schedule(
+                        metadata.state().layout().isChanging() ? TICK : ARRANGE_EVERY, () -> arrange(mover)));
     }
 
     /** Only a guard needs the writers' figures, so they are fetched only while there is one. */
@@ -129,6 +138,6 @@ public final class Coordinator {
         if (!Balancer.isEven(metadata.state())) {
             return "an even spread of shards";
         }
-        return new ReplicaMover(metadata.state()).hasWork() ? "partitions to move between indexers" : drainer.trouble();
+        return metadata.state().layout().isChanging() ? "partitions to move between indexers" : drainer.trouble();
     }
 }

@@ -43,7 +43,13 @@ final class Departures {
         return switch (member.role()) {
             case BROKER -> counted(state.segmentsOn(name).count(), "segments");
             case WRITER -> counted(shards(state, shard -> shard.owner().equals(name)), "shards");
-            case INDEXER -> counted(shards(state, shard -> shard.replicas().contains(name)), "shards");
+            case INDEXER ->
+                counted(
+                        state.layout().heldBy(name).stream()
+                                .flatMap(partition -> partition.shards().stream())
+                                .distinct()
+                                .count(),
+                        "shards");
             case OBJECT_LOG -> counted(shards(state, shard -> isOpenOn(shard, name)), "shards");
             case COORDINATOR ->
                 state.members(Role.COORDINATOR).stream().anyMatch(other -> other.up() && !state.isLeaving(other.name()))

@@ -50,12 +50,23 @@ class DeparturesTest {
     /** Takes every step that the coordinator would while these indexers, and no others, have caught up. */
     private List<String> replicasWhenCaughtUp(String... indexers) {
         Map<String, Condition> conditions = new HashMap<>();
-        Set.of(indexers).forEach(name -> conditions.put(name, new Condition("", Map.of("partitions", 1L))));
+        Set.of(indexers)
+                .forEach(name -> conditions.put(
+                        name,
+                        new Condition(
+                                "",
+                                Map.of(),
+                                List.of(),
+                                List.of(),
+                                List.of(new Condition.Copy(0, true, true, 0, 0, 0)))));
         for (int step = 0; step < 10; step++) {
-            state = new ReplicaMover(state).plan(conditions).map(state::apply).orElse(state);
+            state = new ReplicaMover(() -> 0)
+                    .plan(state, conditions)
+                    .map(state::apply)
+                    .orElse(state);
             state = Departures.plan(state).map(state::apply).orElse(state);
         }
-        return state.shard(0).replicas();
+        return state.layout().partitionOf(0).holders();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Document;
@@ -17,7 +18,6 @@ import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;

@@ -3,9 +3,10 @@ package dev.shardlog.indexer;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.query.Partition;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -188,6 +189,20 @@ final class HostedPartition {
         }
         Lag lag = replica.lag();
         return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
+    }
+
+    Condition.Copy report(ClusterState state, boolean warm) {
+        if (replica == null) {
+            return new Condition.Copy(partition.id(), false, false, 0, 0, 0);
+        }
+        Snapshot snapshot = Snapshot.of(state, partition);
+        return new Condition.Copy(
+                partition.id(),
+                warm && waitingFor().isEmpty(),
+                snapshot == null || !snapshot.damaged(),
+                replica.store().tally().documents(),
+                0,
+                Arrays.stream(replica.searchable()).sum());
     }
 
     boolean isBehind() {

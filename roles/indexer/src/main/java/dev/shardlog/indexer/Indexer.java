@@ -4,6 +4,7 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
 import dev.shardlog.documents.mapping.Mappings;
@@ -11,7 +12,6 @@ import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Partition;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
@@ -112,7 +112,7 @@ public final class Indexer {
                 digest -> holding(digest.shard()).replica().digest(digest.shard(), digest.position()));
         network.serve(
                 RejectionMessages.Count.class,
-                count -> holding(count.target().partition())
+                count -> partition(count.target().partition())
                         .replica()
                         .rejections()
                         .count(count.target().floors(), count.indexes()));
@@ -163,13 +163,16 @@ public final class Indexer {
                 .flatMap(holding -> holding.problems().stream())
                 .limit(MOST_PROBLEMS)
                 .toList();
-        presence.report(new Condition(waitingFor, figures, problems));
+        presence.report(new Condition(
+                waitingFor,
+                figures,
+                problems,
+                List.of(),
+                holdings.stream().map(holding -> holding.report(state, warm)).toList()));
     }
 
     private void follow(ClusterState state) {
-        List<Partition> partitions = Partition.all(state).stream()
-                .filter(partition -> partition.replicas().contains(around.name()))
-                .toList();
+        List<Partition> partitions = state.layout().heldBy(around.name());
         holdings.clear();
         byShard.clear();
         for (Partition partition : partitions) {
@@ -187,8 +190,10 @@ public final class Indexer {
 
     /** How many partitions this node will hold once they are spread evenly. */
     private static int fairShare(ClusterState state) {
-        int indexers = state.settings().expected(Role.INDEXER).size();
-        return Partition.all(state).size() * Math.min(indexers, state.settings().replicas()) / indexers;
+        return state.layout().partitions().stream()
+                        .mapToInt(partition -> partition.staying().size())
+                        .sum()
+                / state.settings().expected(Role.INDEXER).size();
     }
 
     private CompletableFuture<List<Replica>> searchable(List<IndexerMessages.Target> targets, boolean evenIfLagging) {
@@ -196,7 +201,7 @@ public final class Indexer {
             throw Failure.retryable(around.name() + " is " + WARMING);
         }
         List<Replica> replicas = targets.stream()
-                .map(target -> holding(target.partition()).searchable(evenIfLagging))
+                .map(target -> partition(target.partition()).searchable(evenIfLagging))
                 .toList();
         return Futures.all(IntStream.range(0, replicas.size())
                         .mapToObj(i ->
@@ -229,6 +234,7 @@ public final class Indexer {
         if (passing || known == null) {
             return;
         }
+        follow(state);
         List<Integer> needed = holdings.stream()
                 .flatMap(holding -> holding.neededAgain(state, known).stream())
                 .toList();
@@ -241,13 +247,21 @@ public final class Indexer {
         covered.entrySet()
                 .removeIf(shard -> shard.getValue() <= known.positions().getOrDefault(shard.getKey(), 0L));
         if (!covered.isEmpty()) {
-            tellCleanup(new ConsumerCommand.Pass(around.name(), 0, covered));
+            tellCleanup(new ConsumerCommand.Pass(around.name(), known.generation(), covered));
         }
     }
 
     private void tellCleanup(ConsumerCommand command) {
         passing = true;
         around.loop().detach(around.metadata().commit(command).whenComplete((next, error) -> passing = false));
+    }
+
+    private HostedPartition partition(int id) {
+        HostedPartition holding = everHeld.get(id);
+        if (holding == null) {
+            throw Failure.retryable(around.name() + " does not hold partition " + id + " yet");
+        }
+        return holding;
     }
 
     private HostedPartition holding(int shard) {

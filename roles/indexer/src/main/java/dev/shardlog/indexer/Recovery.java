@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -92,7 +92,7 @@ final class Recovery {
     }
 
     static List<String> replicasUp(ClusterState state, Partition partition) {
-        return state.shard(partition.id()).replicas().stream()
+        return state.layout().find(partition.id()).orElse(partition).replicas().stream()
                 .filter(name -> Stream.ofNullable(state.members().get(name)).anyMatch(Member::up))
                 .toList();
     }

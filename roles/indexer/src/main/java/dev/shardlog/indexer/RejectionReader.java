@@ -3,10 +3,10 @@ package dev.shardlog.indexer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Rejection;
 import dev.shardlog.protocol.LogRecord;
-import dev.shardlog.query.Partition;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static java.util.Comparator.comparing;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.query.Partition;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.reader.RelayedReader;
 import dev.shardlog.reader.RelayedReader.Route;
 import dev.shardlog.runtime.Loop;
@@ -54,7 +54,7 @@ final class Relays implements RelayedReader.Routes {
         if (self == null) {
             return routes;
         }
-        for (Partition partition : Partition.all(state)) {
+        for (Partition partition : state.layout().partitions()) {
             if (partition.replicas().contains(name)) {
                 deal(state, self, partition, routes);
             }

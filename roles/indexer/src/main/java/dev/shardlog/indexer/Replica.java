@@ -2,11 +2,11 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.RefreshBatch;
 import dev.shardlog.query.IndexerMessages;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;

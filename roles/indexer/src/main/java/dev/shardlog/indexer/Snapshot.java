@@ -2,8 +2,8 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Stored;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.bucket.Bucket;
-import dev.shardlog.query.Partition;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
@@ -50,7 +50,6 @@ final class Snapshots {
     private final Loop loop;
     private final Partition partition;
     private final SnapshotObjects objects;
-    private final int place;
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
@@ -72,10 +71,6 @@ final class Snapshots {
         this.loop = around.loop();
         this.partition = partition;
         this.objects = new SnapshotObjects(around, partition);
-        this.place = Partition.all(around.metadata().state()).stream()
-                .map(Partition::id)
-                .toList()
-                .indexOf(partition.id());
         this.committedNs = loop.nowNs();
         this.usefulNs = loop.nowNs() - PAUSE.toNanos();
     }
@@ -149,8 +144,9 @@ final class Snapshots {
         if (isDamaged()) {
             return Duration.ofMillis(LEAST_PERIOD_MILLIS);
         }
-        List<String> replicas = state.shard(partition.id()).replicas();
-        String usual = current != null ? current.uploader() : replicas.get(place % replicas.size());
+        List<String> replicas =
+                state.layout().find(partition.id()).orElse(partition).replicas();
+        String usual = current != null ? current.uploader() : replicas.get(partition.id() % replicas.size());
         Member member = state.members().get(usual);
         if (leading) {
             return Duration.ofMillis(usual.equals(around.name()) ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.CheckedFolder;
@@ -14,7 +15,6 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Partition;
 import dev.shardlog.query.RejectionFinder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -118,7 +118,7 @@ class CapacityTest {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
         List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, Map.of())));
-        Partition partition = Partition.all(rig.state).getFirst();
+        Partition partition = rig.state.layout().partitions().getFirst();
         List<Write> writes = List.of(
                 Write.upsert("a", "1", "{}"),
                 Write.upsert("a", "2", "{}"),

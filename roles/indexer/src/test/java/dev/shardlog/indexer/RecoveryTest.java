@@ -3,7 +3,6 @@ package dev.shardlog.indexer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Partition;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,7 +47,7 @@ class RecoveryTest {
     }
 
     private static Snapshot snapshot(Rig rig) {
-        return Snapshot.of(rig.state, Partition.all(rig.state).getFirst());
+        return Snapshot.of(rig.state, rig.state.layout().partitions().getFirst());
     }
 
     private static String oldestPack(Rig rig) {

@@ -74,8 +74,16 @@ final class Rig {
         bucket = new SimBucket(world);
         NavigableMap<String, Role> expected = new TreeMap<>();
         IntStream.rangeClosed(1, indexers).forEach(n -> expected.put("indexer-" + n, Role.INDEXER));
-        state = ClusterState.UNCREATED.apply(
-                new Command.Create(new Settings("test", shards, 2, 1000, expected), List.of(), "brokers"));
+        state = ClusterState.UNCREATED.apply(new Command.Create(
+                new Settings(
+                        "test",
+                        shards,
+                        2,
+                        Math.min(shards, 4 * (indexers % 2 == 0 ? indexers / 2 : indexers)),
+                        1000,
+                        expected),
+                List.of(),
+                "brokers"));
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
         SimNode gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);

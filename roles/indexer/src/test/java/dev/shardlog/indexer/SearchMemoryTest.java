@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
-import dev.shardlog.query.Partition;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.model.Query;
@@ -182,7 +182,7 @@ class SearchMemoryTest {
     @Test
     void aBugOnAnIndexerIsInternalAndNotTheCallersFault() {
         start(PLENTY, PLENTY, gateway.network());
-        Partition partition = Partition.all(rig.state).getFirst();
+        Partition partition = rig.state.layout().partitions().getFirst();
         // No parser makes a negative boost, which Lucene refuses, or too few floors.
         Search search = Search.counting(
                 List.of(new Search.Scope("shop", new Query.Boost(new Query.All(), -1), null, List.of())));

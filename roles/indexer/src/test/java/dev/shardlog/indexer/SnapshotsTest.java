@@ -2,8 +2,8 @@ package dev.shardlog.indexer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Partition;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
@@ -103,7 +103,7 @@ class SnapshotsTest {
         Rig rig = started(1, 1);
         write(rig, 200);
         rig.awaitCleanup();
-        Partition partition = Partition.all(rig.state).getFirst();
+        Partition partition = rig.state.layout().partitions().getFirst();
         long version = Snapshot.versionOf(rig.state, partition);
         String uploader = Snapshot.of(rig.state, partition).uploader();
         Map<String, byte[]> uploaded = new TreeMap<>(rig.disks.get(uploader).contents);
@@ -196,7 +196,7 @@ class SnapshotsTest {
         rig.nodes.get("indexer-1").pause();
         slow.lift();
         write(rig, 50);
-        Partition partition = Partition.all(rig.state).getFirst();
+        Partition partition = rig.state.layout().partitions().getFirst();
         rig.world.runUntil(
                 Duration.ofMinutes(2),
                 "the other replica to step in",
@@ -245,7 +245,7 @@ class SnapshotsTest {
     private static void assertOnlyLiveObjectsRemain(Rig rig) {
         rig.world.runFor(Duration.ofSeconds(15));
         Set<String> live = new TreeSet<>();
-        for (Partition partition : Partition.all(rig.state)) {
+        for (Partition partition : rig.state.layout().partitions()) {
             String manifest = Snapshot.of(rig.state, partition).manifest();
             live.add(manifest);
             live.addAll(

@@ -10,7 +10,6 @@ import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.RefreshBatch;
 import dev.shardlog.index.store.TieHashes;
-import dev.shardlog.query.Partition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +39,7 @@ class StoreTest {
         IndexStore store = new IndexStore(
                 new CheckedFolder(disk, new PageCache(0)),
                 "test",
-                Partition.all(new Rig(1, 1, 1).state).getFirst(),
+                new Rig(1, 1, 1).state.layout().partitions().getFirst(),
                 new SerialMergeScheduler(),
                 new TieHashes(),
                 1 << 20,

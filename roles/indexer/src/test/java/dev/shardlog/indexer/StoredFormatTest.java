@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.query.Partition;
 import dev.shardlog.runtime.Wire;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,8 +37,8 @@ class StoredFormatTest {
     void aLocalFolderStillOpensWithoutTheStore() throws IOException {
         Rig rig = withFixture();
         Map<String, byte[]> objects = rig.bucket.objects();
-        String manifest =
-                Snapshot.of(rig.state, Partition.all(rig.state).getFirst()).manifest();
+        String manifest = Snapshot.of(rig.state, rig.state.layout().partitions().getFirst())
+                .manifest();
         MemoryFolders disk = new MemoryFolders();
         for (SnapshotManifest.Entry entry :
                 SnapshotManifest.decode(objects.get(manifest)).files()) {

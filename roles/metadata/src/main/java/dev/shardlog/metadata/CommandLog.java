@@ -38,6 +38,8 @@ final class CommandLog {
 
     private record Whole(long index, int term, ClusterState state) {}
 
+    private record StoredWhole(long index, int term, OldState state) {}
+
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
     private sealed interface Step {}
 
@@ -54,7 +56,7 @@ final class CommandLog {
     private record Fold(long through) implements Step {}
 
     @WireName("Install")
-    private record Install(Whole snapshot) implements Step {}
+    private record Install(StoredWhole snapshot) implements Step {}
 
     private final NavigableMap<Long, Logged> entries = new TreeMap<>();
     private Whole snapshot = new Whole(0, 0, ClusterState.UNCREATED);
@@ -91,8 +93,9 @@ final class CommandLog {
                     snapshot = new Whole(entry.index(), entry.term(), replay(snapshot.state(), entry));
                 }
             }
-            case Install(Whole installed) -> {
-                snapshot = installed;
+            case Install(StoredWhole installed) -> {
+                snapshot = new Whole(
+                        installed.index(), installed.term(), installed.state().migrate());
                 entries.clear();
             }
         }

@@ -131,7 +131,7 @@ final class StoredFormatFixtureTest {
                 .extracting(Shard::target)
                 .containsExactly("objects", "brokers", "brokers", "brokers");
         assertThat(state.shard(1).chain().epoch()).isEqualTo(2);
-        assertThat(state.shard(2).replicas()).containsExactly("i1");
+        assertThat(state.layout().replicasOf(2)).containsExactly("i1");
         assertThat(state.consumers()).containsOnlyKeys("late", "i1");
         assertThat(state.needed(0)).isEqualTo(FAR);
         assertThat(state.fences()).containsExactly(9L);

@@ -207,7 +207,7 @@ public final class Writer {
             loop.schedule(TICK, () -> resume(owned, found));
             return;
         }
-        if (!shard.replicas().isEmpty()) {
+        if (!metadata.state().layout().isEmpty()) {
             cache.follow(owned.number);
         }
         owned.start(new ShardLog(loop, chains, tuning.log(), events, owned.number, owned.epoch, found, first.get()));

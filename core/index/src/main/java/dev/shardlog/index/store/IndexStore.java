@@ -2,10 +2,10 @@ package dev.shardlog.index.store;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.segment.QuickCodec;
-import dev.shardlog.query.Partition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -189,7 +189,7 @@ public final class ActionEndpoints {
                                         .handle((done, error) -> error == null))
                         .thenCompose(confirmed -> {
                             DocumentJson.Context context = new DocumentJson.Context(
-                                    metadata.state().shard(0).replicas().size(),
+                                    metadata.state().layout().replicasOf(0).size(),
                                     refresh.isEmpty() || refresh.equals("true"),
                                     !confirmed);
                             return offload.run(

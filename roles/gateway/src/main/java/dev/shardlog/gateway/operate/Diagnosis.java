@@ -185,8 +185,8 @@ final class Diagnosis {
     }
 
     private boolean answersQueries(Shard shard) {
-        return shard.replicas().isEmpty()
-                || shard.replicas().stream()
+        return state.layout().isEmpty()
+                || state.layout().replicasOf(shard.number()).stream()
                         .map(state.members()::get)
                         .anyMatch(replica -> replica != null
                                 && replica.up()
@@ -216,7 +216,7 @@ final class Diagnosis {
         Map<String, Integer> shards = new HashMap<>();
         for (Shard shard : state.shards()) {
             shards.merge(shard.owner(), 1, Integer::sum);
-            shard.replicas().forEach(replica -> shards.merge(replica, 1, Integer::sum));
+            state.layout().replicasOf(shard.number()).forEach(replica -> shards.merge(replica, 1, Integer::sum));
         }
         Map<String, NodeView> nodes = new TreeMap<>();
         state.settings()

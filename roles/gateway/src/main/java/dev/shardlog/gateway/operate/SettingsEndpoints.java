@@ -3,6 +3,7 @@ package dev.shardlog.gateway.operate;
 import dev.shardlog.client.api.SettingList;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.gateway.calls.Operators;
 import dev.shardlog.gateway.calls.Surveyor;
@@ -18,11 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Shows and changes the settings of a running cluster. */
 public final class SettingsEndpoints {
     private static final String FORMAT = "format";
     private static final String RETENTION = "retention";
+    private static final String REPLICAS = "replicas";
+    private static final String PARTITIONS = "partitions";
+    private static final int MOST_REPLICAS = 1000;
     private static final Duration LONGEST_RETENTION = Duration.ofDays(36_500);
 
     private final Operators operators;
@@ -38,15 +43,22 @@ public final class SettingsEndpoints {
     }
 
     public CompletableFuture<Reply> set(ApiCall call) {
-        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION);
+        JsonBody body = JsonBody.parse(call.body(), FORMAT, RETENTION, REPLICAS, PARTITIONS);
         Long retentionMillis =
                 body.has(RETENTION) ? retention(body.text(RETENTION)).toMillis() : null;
         return surveyor.synced()
                 .thenCompose(state -> operators.commit(
                         call,
                         new SettingsCommand.Configure(
-                                body.has(FORMAT) ? format(body.text(FORMAT), state) : null, retentionMillis)))
+                                body.has(FORMAT) ? format(body.text(FORMAT), state) : null,
+                                retentionMillis,
+                                count(body, REPLICAS, MOST_REPLICAS),
+                                count(body, PARTITIONS, state.shards().size()))))
                 .thenApply(SettingsEndpoints::reply);
+    }
+
+    private static @Nullable Integer count(JsonBody body, String key, int most) {
+        return body.has(key) ? Settings.parseCount(key, body.text(key), most) : null;
     }
 
     private static int format(String text, ClusterState state) {
@@ -80,6 +92,10 @@ public final class SettingsEndpoints {
                 String.valueOf(state.format()),
                 RETENTION,
                 Periods.spell(state.settings().retentionMillis())));
+        if (!state.layout().isEmpty()) {
+            settings.put(REPLICAS, Settings.spellCount(state.settings().replicas()));
+            settings.put(PARTITIONS, Settings.spellCount(state.settings().partitions()));
+        }
         int latest = latestFormat(state);
         return Replies.ok(new SettingList(
                 settings, latest, latest > state.format() ? state.nodesBelowFormat(latest) : List.of()));

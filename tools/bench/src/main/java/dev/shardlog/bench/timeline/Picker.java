@@ -6,6 +6,7 @@ import dev.shardlog.bench.nodes.BenchNode;
 import dev.shardlog.bench.nodes.Nodes;
 import dev.shardlog.bench.scenario.Event;
 import dev.shardlog.bench.scenario.Pick;
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
@@ -98,10 +99,10 @@ final class Picker {
     private Set<String> serving(int number) throws InterruptedException {
         Address leader = leader().addresses().getFirst();
         Transfers.Source source = request -> nodes.control().ask(leader, request, ASK_LIMIT.multipliedBy(4));
-        Shard shard = Calls.await(StatePieces.fetch(source, 0, Release.CURRENT))
-                .state()
-                .shard(number);
-        Set<String> names = new HashSet<>(shard.replicas());
+        ClusterState state =
+                Calls.await(StatePieces.fetch(source, 0, Release.CURRENT)).state();
+        Shard shard = state.shard(number);
+        Set<String> names = new HashSet<>(state.layout().replicasOf(number));
         names.add(shard.owner());
         Optional.ofNullable(shard.chain().open())
                 .ifPresent(open -> open.placement().holders().forEach(holder -> names.add(holder.name())));

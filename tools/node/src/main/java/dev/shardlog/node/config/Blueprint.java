@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNull;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.Settings;
 import dev.shardlog.node.DataFolder;
 import dev.shardlog.node.config.NodeConfig.BucketPlace;
 import dev.shardlog.node.roles.Roles;
@@ -116,12 +115,7 @@ public final class Blueprint {
             }
         }
         Command.Create first = new Command.Create(
-                new Settings(
-                        id,
-                        options.shards(),
-                        options.replicas(),
-                        options.retentionPeriod().toMillis(),
-                        expected),
+                options.settings(id, expected),
                 List.of(new BackendSpec(BROKERS, Role.BROKER), new BackendSpec(OBJECTS, Role.OBJECT_LOG)),
                 options.backend(),
                 indexerZones);

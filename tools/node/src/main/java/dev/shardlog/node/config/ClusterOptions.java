@@ -5,10 +5,12 @@ import static dev.shardlog.node.config.YamlFiles.check;
 
 import dev.shardlog.bucket.Impose;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
 import dev.shardlog.runtime.Periods;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import tools.jackson.core.type.TypeReference;
@@ -18,7 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The options of {@code up}, which are fixed when a cluster is created.
  *
  * @param port the first port on each host
- * @param replicas how many indexers hold each shard, as far as there are that many
+ * @param replicas how many indexers hold each partition, as far as there are that many; or {@code auto}
+ * @param partitions a number or {@code auto}; an older cluster's file lacks it
  * @param zones how many zones the nodes of a local cluster are dealt into; an older cluster's file lacks it
  * @param backend where every shard's log starts
  * @param retention such as {@code 5s} or {@code 48h}
@@ -35,7 +38,8 @@ public record ClusterOptions(
         int objectLogs,
         int objectStores,
         int indexers,
-        int replicas,
+        String replicas,
+        String partitions,
         Integer zones,
         String backend,
         String retention,
@@ -46,12 +50,13 @@ public record ClusterOptions(
     public static final String BROKERS = "brokers";
     public static final String OBJECTS = "objects";
 
+    private static final String AUTO = "auto";
     private static final int MAX_SHARDS = 4096;
     private static final int MAX_NODES_OF_A_ROLE = 1000;
     private static final int USUAL_ZONES = 3;
 
     public static final ClusterOptions DEFAULT = new ClusterOptions(
-            16, 9200, 3, 1, 2, 3, 1, 3, 2, 2, USUAL_ZONES, BROKERS, "48h", "local", false, false, false);
+            16, 9200, 3, 1, 2, 3, 1, 3, 2, AUTO, AUTO, USUAL_ZONES, BROKERS, "48h", "local", false, false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);
@@ -64,7 +69,9 @@ public record ClusterOptions(
         within("object_stores", objectStores, 0, MAX_NODES_OF_A_ROLE);
         check(objectStores != 2, "object_stores", "must be 1, or at least 3 to keep three copies");
         within("indexers", indexers, 0, MAX_NODES_OF_A_ROLE);
-        within("replicas", replicas, 1, MAX_NODES_OF_A_ROLE);
+        Settings.parseCount("replicas", replicas, MAX_NODES_OF_A_ROLE);
+        partitions = Objects.requireNonNullElse(partitions, AUTO);
+        Settings.parseCount("partitions", partitions, shards);
         zones = Objects.requireNonNullElse(zones, USUAL_ZONES);
         within("zones", zones, 1, MAX_NODES_OF_A_ROLE);
         check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
@@ -98,6 +105,17 @@ public record ClusterOptions(
     /** The imagined zone of a role's node on loopback, counting from 0. */
     public String localZone(int nth) {
         return "zone-" + (nth % zones + 1);
+    }
+
+    /** What a new cluster with these options starts with. */
+    public Settings settings(String id, NavigableMap<String, Role> expected) {
+        return new Settings(
+                id,
+                shards,
+                Settings.parseCount("replicas", replicas, MAX_NODES_OF_A_ROLE),
+                Settings.parseCount("partitions", partitions, shards),
+                retentionPeriod().toMillis(),
+                expected);
     }
 
     public Duration retentionPeriod() {

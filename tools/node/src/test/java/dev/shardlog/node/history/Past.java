@@ -73,9 +73,7 @@ record Past(int shards, int segments, int fileBytes) {
                         shard.desired(),
                         shard.order(),
                         shard.target(),
-                        change.apply(shard.number(), shard.chain()),
-                        shard.partition(),
-                        shard.replicas()))
+                        change.apply(shard.number(), shard.chain())))
                 .toList();
         return new ClusterState(
                 old.version(),
@@ -84,6 +82,7 @@ record Past(int shards, int segments, int fileBytes) {
                 old.backends(),
                 old.members(),
                 shards,
+                old.layout(),
                 old.order(),
                 old.consumers(),
                 old.fences(),

@@ -8,22 +8,33 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
-/** Gives shards to indexers, and keeps each indexer's hold on cleanup in step with what it has been given. */
-final class ReplicaAssignment {
-    /** Enough to keep several cores indexing, and few enough that a search visits few Lucene segments. */
+/**
+ * The layout as 0.2.0 and earlier made it, for reading what they stored. A partition's id was its lowest shard. It keeps
+ * that id, and so its files and its snapshots, until the coordinator replaces it.
+ */
+public final class OldLayout {
     private static final int PARTITIONS_PER_SET = 4;
-
-    /** Past this many sets, indexers are small and every search pays for each partition. Two still let the fleet double. */
     private static final int MANY_SETS = 8;
-
     private static final int PARTITIONS_PER_SET_OF_MANY = 2;
+    private static final int DEFAULT_REPLICAS = 2;
 
-    private ReplicaAssignment() {}
+    private OldLayout() {}
+
+    /** Those releases stored their default like any other number, and it now stands for this one's. */
+    public static Settings migrate(Settings old) {
+        return old.replicas() == DEFAULT_REPLICAS ? old.arranging(Settings.AUTO, Settings.AUTO) : old;
+    }
+
+    public static Layout of(List<Partition> partitions, int shards) {
+        List<Partition> held = partitions.stream()
+                .filter(partition -> !partition.replicas().isEmpty())
+                .sorted(Comparator.comparingInt(Partition::id))
+                .toList();
+        return held.isEmpty() ? Layout.NONE : new Layout(1, held, List.of(), shards, true);
+    }
 
     /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */
     static void deal(Draft draft, Map<String, String> zones) {
@@ -38,13 +49,18 @@ final class ReplicaAssignment {
             bySet.computeIfAbsent(set.stream().sorted().toList(), unseen -> new ArrayList<>())
                     .add(shard);
         }
+        List<Partition> partitions = new ArrayList<>();
         bySet.forEach((set, shards) -> {
             int count =
                     Math.min(bySet.size() > MANY_SETS ? PARTITIONS_PER_SET_OF_MANY : PARTITIONS_PER_SET, shards.size());
             for (int part = 0; part < count; part++) {
-                place(draft, shards.subList(part * shards.size() / count, (part + 1) * shards.size() / count), set);
+                List<Integer> share =
+                        List.copyOf(shards.subList(part * shards.size() / count, (part + 1) * shards.size() / count));
+                partitions.add(new Partition(share.getFirst(), share, set));
             }
         });
+        CleanupHolds.adopt(draft, of(partitions, draft.shards().size()));
+        draft.settings = migrate(draft.settings);
     }
 
     /** Neighbours in this order share shards, so zones take turns in it, the one with the most left going first. */
@@ -68,25 +84,14 @@ final class ReplicaAssignment {
         return order;
     }
 
-    /** Makes these the replicas of one partition's shards. A newcomer holds back cleanup from the head. */
-    static void place(Draft draft, List<Integer> partition, List<String> replicas) {
-        Set<String> concerned = new TreeSet<>(replicas);
-        concerned.addAll(draft.shards().get(partition.getFirst()).replicas());
-        for (String indexer : concerned) {
-            Subscription known = draft.consumers().get(indexer);
-            NavigableMap<Integer, Long> positions = known == null ? new TreeMap<>() : new TreeMap<>(known.positions());
-            for (int shard : partition) {
-                if (replicas.contains(indexer)) {
-                    positions.putIfAbsent(
-                            shard, draft.shards().get(shard).chain().head());
-                } else {
-                    positions.remove(shard);
-                }
-            }
-            draft.consumers()
-                    .compute(indexer, (name, old) -> positions.isEmpty() ? null : new Subscription(0, true, positions));
+    /** The order of the replicas said which was the newest, which nothing needs now. */
+    static void replicate(Draft draft, int id, List<String> from, List<String> to) {
+        Partition old = draft.layout.find(id).orElse(new Partition(id, List.of(id), List.of()));
+        if (Set.copyOf(old.replicas()).equals(Set.copyOf(from))) {
+            List<Partition> partitions = new ArrayList<>(draft.layout.partitions());
+            partitions.remove(old);
+            partitions.add(new Partition(id, old.shards(), to));
+            CleanupHolds.adopt(draft, of(partitions, draft.shards().size()));
         }
-        partition.forEach(shard ->
-                draft.shards().set(shard, draft.shards().get(shard).heldBy(partition.getFirst(), replicas)));
     }
 }

@@ -1,0 +1,81 @@
+package dev.shardlog.cluster;
+
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Map;
+
+/**
+ * Chooses how many partitions a cluster has. A search pays for each node that it asks, so there are as few as the
+ * documents and the writes allow, and further indexers become further replicas.
+ */
+public final class PartitionCount {
+    /** A search of so many takes a few milliseconds, and a new replica downloads them in a minute. */
+    private static final long DOCUMENTS_EACH = 2_500_000;
+
+    private static final long BYTES_EACH = 4L << 30;
+
+    /** Every replica applies all of its partition's writes, so this bounds what is taken from its searches. */
+    private static final long WRITES_PER_SECOND_EACH = 50_000;
+
+    /** A new cluster has no load yet. Its writers are all that it has been told of the load to come. */
+    private static final int WRITERS_EACH = 2;
+
+    /** Up to this many, a partition costs a search little, so nothing needs to be measured first. */
+    private static final int MOST_UNMEASURED = 8;
+
+    /** What the whole cluster holds and takes, counting one replica. */
+    public record Load(long documents, long bytes, long writesPerSecond) {
+        public static final Load NONE = new Load(0, 0, 0);
+    }
+
+    private PartitionCount() {}
+
+    /** @param zones the zone of each indexer */
+    public static int wanted(Settings settings, Map<String, String> zones, Load load) {
+        if (settings.partitions() != Settings.AUTO) {
+            return Math.min(settings.partitions(), settings.shards());
+        }
+        long expected = Math.min(
+                MOST_UNMEASURED, Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH));
+        long measured = Math.max(
+                nearest(load.writesPerSecond(), WRITES_PER_SECOND_EACH),
+                Math.max(nearest(load.documents(), DOCUMENTS_EACH), nearest(load.bytes(), BYTES_EACH)));
+        // More would put several on one indexer, which spreads nothing.
+        int most = Math.max(1, zones.size() / ReplicaPlacement.LEAST_REPLICAS);
+        int count = settings.replicas() == Settings.AUTO
+                ? Math.clamp(Math.max(expected, measured), 1, most)
+                : Math.max(least(settings, zones), evenCount(zones.size(), settings.replicas()));
+        return Math.min(count, settings.shards());
+    }
+
+    /** With fewer, a fixed number of replicas would leave an indexer idle, or a partition in one zone. */
+    public static int least(Settings settings, Map<String, String> zones) {
+        if (settings.replicas() == Settings.AUTO || settings.partitions() != Settings.AUTO) {
+            return 1;
+        }
+        int replicas = Math.min(settings.replicas(), zones.size());
+        int largestZone = zones.values().stream()
+                .distinct()
+                .mapToInt(zone -> Collections.frequency(zones.values(), zone))
+                .max()
+                .orElse(0);
+        int count = Math.ceilDiv(zones.size(), replicas);
+        if (replicas > 1 && largestZone < zones.size()) {
+            count = Math.max(count, Math.ceilDiv(largestZone, replicas - 1));
+        }
+        return Math.min(count, settings.shards());
+    }
+
+    /** The fewest that give every indexer the same share, if that is few. */
+    private static int evenCount(int indexers, int replicas) {
+        int count = indexers
+                / BigInteger.valueOf(indexers)
+                        .gcd(BigInteger.valueOf(Math.min(indexers, replicas)))
+                        .intValue();
+        return count <= MOST_UNMEASURED ? count : 1;
+    }
+
+    private static long nearest(long amount, long each) {
+        return (amount + each / 2) / each;
+    }
+}

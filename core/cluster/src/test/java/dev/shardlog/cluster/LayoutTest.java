@@ -1,0 +1,119 @@
+package dev.shardlog.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class LayoutTest {
+    private static NavigableMap<String, String> fleet(int indexers) {
+        NavigableMap<String, String> zones = new TreeMap<>();
+        IntStream.range(0, indexers).forEach(nth -> zones.put("indexer-" + nth, "zone-" + nth % 3));
+        return zones;
+    }
+
+    private static Layout created(int writers, NavigableMap<String, String> zones, int replicas) {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        zones.keySet().forEach(name -> expected.put(name, Role.INDEXER));
+        IntStream.range(0, writers).forEach(nth -> expected.put("writer-" + nth, Role.WRITER));
+        return ClusterState.UNCREATED
+                .apply(new Command.Create(
+                        new Settings("test", 256, replicas, 0, expected), List.of(), "brokers", zones))
+                .layout();
+    }
+
+    private static List<Partition> placed(List<Partition> partitions, int replicas, Map<String, String> zones) {
+        List<List<String>> holders = ReplicaPlacement.choose(partitions, replicas, zones, Set.of(), true);
+        return IntStream.range(0, partitions.size())
+                .mapToObj(nth -> new Partition(nth, partitions.get(nth).shards(), holders.get(nth)))
+                .toList();
+    }
+
+    private static List<String> copies(List<Partition> partitions) {
+        return partitions.stream().flatMap(each -> each.replicas().stream()).toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // writers, indexers, replicas set, partitions, replicas
+        "2, 1, 0, 1, 1",
+        "2, 2, 0, 1, 2",
+        "4, 4, 0, 2, 2",
+        "6, 6, 0, 3, 2",
+        "6, 30, 0, 3, 10",
+        "4, 24, 0, 2, 12",
+        "40, 120, 0, 8, 15",
+        "40, 120, 2, 60, 2",
+        "2, 3, 2, 3, 2",
+        "2, 2, 5, 1, 2"
+    })
+    void aNewClusterLoadsItsIndexersAndZonesEvenly(int writers, int indexers, int set, int partitions, int replicas) {
+        NavigableMap<String, String> zones = fleet(indexers);
+        Layout layout = created(writers, zones, set);
+
+        assertThat(layout.partitions()).hasSize(partitions).allSatisfy(partition -> {
+            List<String> where = partition.replicas().stream().map(zones::get).toList();
+            assertThat(where).hasSize(replicas);
+            assertThat(where).allMatch(zone -> Collections.frequency(where, zone) <= Math.ceilDiv(replicas, 3));
+        });
+        List<String> copies = copies(layout.partitions());
+        assertThat(zones.keySet())
+                .allMatch(name -> Collections.frequency(copies, name) == partitions * replicas / indexers);
+    }
+
+    @Test
+    void addedIndexersBecomeReplicasAndNoCopyMoves() {
+        List<Partition> before = created(6, fleet(9), Settings.AUTO).partitions();
+        List<Partition> after = placed(before, Settings.AUTO, fleet(45));
+
+        assertThat(after)
+                .allSatisfy(partition -> assertThat(partition.replicas())
+                        .hasSize(15)
+                        .containsAll(before.get(partition.id()).replicas()));
+        assertThat(copies(after)).containsExactlyInAnyOrderElementsOf(fleet(45).keySet());
+    }
+
+    @Test
+    void anyFleetEndsWithEveryIndexerUsedAndZonesApartAndThenStaysPut() {
+        for (int seed = 0; seed < 500; seed++) {
+            Random random = new Random(seed);
+            int zoneCount = 1 + random.nextInt(4);
+            int replicas = random.nextInt(4);
+            NavigableMap<String, String> zones = new TreeMap<>();
+            List<Partition> partitions =
+                    Layout.divide(IntStream.range(0, 64).boxed().toList(), 1 + random.nextInt(8), 0);
+            for (int round = 0; round < 5; round++) {
+                zones.keySet().removeIf(name -> random.nextInt(4) == 0);
+                for (int added = random.nextInt(6); added >= 0; added--) {
+                    zones.put("indexer-" + round + "-" + added, "zone-" + random.nextInt(zoneCount));
+                }
+                partitions = placed(partitions, replicas, zones);
+
+                String what = "seed " + seed + ", " + replicas + " replicas in " + zones + ": " + partitions;
+                assertThat(placed(partitions, replicas, zones)).as(what).isEqualTo(partitions);
+                Settings settings = new Settings("test", 64, replicas, 0, new TreeMap<>());
+                if (partitions.size() >= PartitionCount.least(settings, zones)) {
+                    assertThat(copies(partitions)).as(what).containsAll(zones.keySet());
+                }
+                if (replicas != 1 && Set.copyOf(zones.values()).size() > 1) {
+                    assertThat(partitions)
+                            .as(what)
+                            .allMatch(each -> each.replicas().stream()
+                                            .map(zones::get)
+                                            .distinct()
+                                            .count()
+                                    > 1);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.shardlog.coordinator;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The indexers that may hold copies.
+ *
+ * @param zones the zone of each
+ * @param down those of them that do not run, and are still expected back
+ */
+record Fleet(Map<String, String> zones, Set<String> down) {
+    /** Longer than a restart or an upgrade of a machine, which should move nothing. */
+    static final Duration GIVE_UP_AFTER = Duration.ofMinutes(10);
+
+    /** Remembers since when each indexer has been down. A new coordinator starts to count again. */
+    static final class Watch {
+        private Map<String, Long> downSinceNs = Map.of();
+
+        Fleet look(ClusterState state, long nowNs) {
+            Map<String, Long> since = new HashMap<>();
+            Map<String, String> zones = new TreeMap<>();
+            Set<String> down = new TreeSet<>();
+            for (String name : state.settings().expected(Role.INDEXER)) {
+                Member member = state.members().get(name);
+                if (member == null || member.liveness() == Liveness.DOWN) {
+                    long sinceNs = downSinceNs.getOrDefault(name, nowNs);
+                    since.put(name, sinceNs);
+                    if (nowNs - sinceNs < GIVE_UP_AFTER.toNanos()) {
+                        zones.put(name, state.zoneOf(name));
+                        down.add(name);
+                    }
+                } else if (member.up()) {
+                    zones.put(name, member.zone());
+                }
+            }
+            downSinceNs = since;
+            return new Fleet(zones, down);
+        }
+    }
+
+    boolean isAllDown() {
+        return down.size() == zones.size();
+    }
+}
