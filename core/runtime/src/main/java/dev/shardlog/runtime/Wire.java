@@ -1,5 +1,6 @@
 package dev.shardlog.runtime;
 
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamWriteFeature;
@@ -19,7 +21,7 @@ import tools.jackson.databind.SerializationFeature;
 
 /**
  * Encodes records as CBOR, for messages and for stored state. Fields go by name, so a later version may add some. Bulk
- * data travels in {@code byte[]} fields that have layouts of their own.
+ * data travels in {@code byte[]} fields that have layouts of their own. The most frequent messages are {@link Compact} instead.
  */
 public final class Wire {
     private static final ObjectMapper CBOR = Codecs.cbor()
@@ -44,14 +46,31 @@ public final class Wire {
         }
     };
 
+    private static final ClassValue<Optional<CompactCodec>> COMPACT = new ClassValue<>() {
+        @Override
+        protected Optional<CompactCodec> computeValue(Class<?> type) {
+            return type.isAnnotationPresent(Compact.class) ? Optional.of(new CompactCodec(type)) : Optional.empty();
+        }
+    };
+
     private Wire() {}
 
     public static byte[] encode(Object value) {
-        return CBOR.writeValueAsBytes(value);
+        if (COMPACT.get(value.getClass()).isEmpty()) {
+            return CBOR.writeValueAsBytes(value);
+        }
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        encode(value, out);
+        return out.toByteArray();
     }
 
     /** Writes a message without its large arrays, and returns those, to be sent after it as they are. */
     public static List<byte[]> encode(Object value, OutputStream out) {
+        Optional<CompactCodec> compact = COMPACT.get(value.getClass());
+        if (compact.isPresent()) {
+            compact.get().encode(value, out);
+            return List.of();
+        }
         List<byte[]> attached = new ArrayList<>(0);
         CBOR.writer()
                 .withAttribute(Attachments.KEY, new Attachments.Outgoing(attached))
@@ -70,6 +89,10 @@ public final class Wire {
 
     /** Like the above, for a message that is followed by {@code attachedBytes} of its large arrays. */
     public static Object decode(byte[] bytes, int offset, int length, int attachedBytes, Type type) {
+        Optional<CompactCodec> compact = type instanceof Class<?> raw ? COMPACT.get(raw) : Optional.empty();
+        if (compact.isPresent()) {
+            return compact.get().decode(bytes, offset, length);
+        }
         try {
             Object value = attachedBytes == 0
                     ? CBOR.readValue(bytes, offset, length, CBOR.constructType(type))
@@ -97,7 +120,7 @@ public final class Wire {
     /** Jackson finds the codecs of a collection's elements and of subtypes only when it meets them. */
     private static void prepare(JavaType type, Set<JavaType> seen) {
         Class<?> raw = type.getRawClass();
-        if (!seen.add(type)) {
+        if (!seen.add(type) || COMPACT.get(raw).isPresent()) {
             return;
         }
         CBOR.readerFor(type);

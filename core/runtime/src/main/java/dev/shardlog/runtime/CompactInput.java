@@ -1,0 +1,81 @@
+package dev.shardlog.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Reads the plain values of a {@link CompactCodec}. Each method throws {@code INVALID} unless the bytes hold its value. */
+final class CompactInput {
+    private final byte[] bytes;
+    private final int end;
+    private int at;
+    private int depth;
+
+    CompactInput(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.at = offset;
+        this.end = offset + length;
+    }
+
+    long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte next = bytes[at++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value >>> 1 ^ -(value & 1);
+            }
+        }
+        throw malformed("a number has no end");
+    }
+
+    /** One of so many choices, from 0. */
+    int choice(int choices) {
+        long choice = number();
+        if (choice < 0 || choice >= choices) {
+            throw malformed("it has choice " + choice + " of " + choices);
+        }
+        return (int) choice;
+    }
+
+    /** How many elements follow. Each takes a byte at least, so a short message cannot ask for much memory. */
+    int count() {
+        long count = number();
+        if (count < 0 || count > end - at) {
+            throw malformed(count + " elements do not fit");
+        }
+        return (int) count;
+    }
+
+    byte[] bytes() {
+        int length = count();
+        at += length;
+        return Arrays.copyOfRange(bytes, at - length, at);
+    }
+
+    String text() {
+        int length = count();
+        at += length;
+        return new String(bytes, at - length, length, UTF_8);
+    }
+
+    void enter() {
+        if (++depth > Codecs.DEPTH) {
+            throw malformed("it is nested too deeply");
+        }
+    }
+
+    void leave() {
+        depth--;
+    }
+
+    void requireEnd() {
+        if (at != end) {
+            throw malformed("it goes on after its end");
+        }
+    }
+
+    static Failure malformed(String how) {
+        return Failure.invalid("a malformed message: " + how);
+    }
+}

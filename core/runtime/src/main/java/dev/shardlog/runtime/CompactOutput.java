@@ -1,0 +1,61 @@
+package dev.shardlog.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+
+/** Writes the plain values of a {@link CompactCodec}. */
+final class CompactOutput {
+    private static final int BUFFER_BYTES = 1024;
+    private static final int LONGEST_NUMBER = 10;
+
+    private final OutputStream out;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private int size;
+
+    CompactOutput(OutputStream out) {
+        this.out = out;
+    }
+
+    void number(long value) throws IOException {
+        if (size + LONGEST_NUMBER > BUFFER_BYTES) {
+            flush();
+        }
+        long rest = value << 1 ^ value >> 63;
+        for (; rest >>> 7 != 0; rest >>>= 7) {
+            buffer[size++] = (byte) (rest | 0x80);
+        }
+        buffer[size++] = (byte) rest;
+    }
+
+    void bytes(byte[] bytes) throws IOException {
+        number(bytes.length);
+        if (size + bytes.length > BUFFER_BYTES) {
+            flush();
+            out.write(bytes);
+        } else {
+            System.arraycopy(bytes, 0, buffer, size, bytes.length);
+            size += bytes.length;
+        }
+    }
+
+    /** Half of a surrogate pair becomes U+FFFD, as it does in CBOR and in an index's terms. */
+    void text(String text) throws IOException {
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at))) {
+                int[] whole = text.codePoints()
+                        .map(point -> Character.getType(point) == Character.SURROGATE ? 0xFFFD : point)
+                        .toArray();
+                bytes(new String(whole, 0, whole.length).getBytes(UTF_8));
+                return;
+            }
+        }
+        bytes(text.getBytes(UTF_8));
+    }
+
+    void flush() throws IOException {
+        out.write(buffer, 0, size);
+        size = 0;
+    }
+}
