@@ -1,0 +1,209 @@
+package dev.shardlog.index.columns;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.internal.hppc.BitMixer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arrays of a {@link Column}, in the smallest shape that holds its values. A cell of 0 means no value.
+ *
+ * <pre>
+ * a document's cell    its number, or, if few have values, its place in the hash table {@code keys}
+ * a cell               the value less {@code bias}, or, if some have several, a place in {@code pool}
+ * the pool from there  | count | each value less {@code bias} |
+ * </pre>
+ *
+ * <p>One thread may change it while others read. They then get wrong values for the documents that change, but right
+ * ones for the rest, and stay within the arrays.
+ */
+final class Cells implements ValueSource {
+    /** With fewer than one document in this many, a hash table is the smaller. */
+    private static final int SPARSE = 32;
+
+    /** A read ends with the document that brings it this many values. */
+    private static final int MOST_ENTRIES = 4096;
+
+    private final int @Nullable [] keys;
+    private final Packed cells;
+    private final @Nullable Packed pool;
+    private final long bias;
+    private int keysUsed;
+    private int poolUsed = 1;
+
+    /** What decides the shape. */
+    private static final class Census implements Sink {
+        int documents;
+        long entries;
+        int longest;
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+
+        @Override
+        public void accept(int doc, long[] values, int count) {
+            documents++;
+            entries += count;
+            longest = Math.max(longest, count);
+            least = Math.min(least, values[0]);
+            greatest = Math.max(greatest, values[count - 1]);
+        }
+    }
+
+    /** @param growing whether to leave room, so that changes seldom need new arrays */
+    static Cells of(int maxDoc, ValueSource source, boolean growing) throws IOException {
+        Census census = new Census();
+        source.forEach(census);
+        Cells cells = new Cells(maxDoc, census, growing);
+        source.forEach(cells::put);
+        return cells;
+    }
+
+    private Cells(int maxDoc, Census census, boolean growing) {
+        long range = census.documents == 0 ? 0 : census.greatest - census.least;
+        boolean sparse = census.documents < maxDoc / SPARSE;
+        int places = sparse ? Integer.highestOneBit(census.documents + 1) * (growing ? 8 : 4) : maxDoc;
+        long most = range >>> 62 != 0 ? -1 : growing ? 2 * range + 1 : range + 1;
+        this.keys = sparse ? new int[places] : null;
+        // With both the least and the greatest long, no number is left to mean "none".
+        if (census.longest > 1 || range == -1) {
+            long needed = 1 + census.documents + census.entries;
+            this.pool = new Packed(Math.toIntExact(growing ? needed + needed / 2 : needed), most | census.longest);
+            this.cells = new Packed(places, pool.size());
+        } else {
+            this.pool = null;
+            this.cells = new Packed(places, most);
+        }
+        long spare = (pool != null ? pool : cells).most() - range;
+        this.bias = census.least - (spare - (spare >>> 1));
+    }
+
+    long bytes() {
+        return cells.bytes() + (pool == null ? 0 : pool.bytes()) + (keys == null ? 0 : 4L * keys.length);
+    }
+
+    /** Reads a first stretch of some documents, and returns where that ends. */
+    int read(int[] docs, int from, int to, Entries into) {
+        int count = to - from;
+        into.reserve(count);
+        if (keys == null && pool == null) {
+            int[] found = into.docs;
+            long[] values = into.values;
+            cells.gather(docs, from, count, values);
+            int size = 0;
+            for (int i = 0; i < count; i++) {
+                long cell = values[i];
+                found[size] = docs[from + i];
+                values[size] = cell + bias;
+                size += cell == 0 ? 0 : 1;
+            }
+            into.size = size;
+            return to;
+        }
+        into.size = 0;
+        int next = from;
+        for (; next < to && into.size < MOST_ENTRIES; next++) {
+            append(docs[next], cells.get(placeOf(docs[next])), into);
+        }
+        return next;
+    }
+
+    private void append(int doc, long cell, Entries into) {
+        if (cell == 0) {
+            return;
+        }
+        if (pool == null) {
+            into.add(doc, cell + bias);
+            return;
+        }
+        int first = (int) cell + 1;
+        int count = Math.clamp(pool.get((int) cell), 0, pool.size() - first);
+        int size = into.size;
+        into.reserve(size + count);
+        for (int i = 0; i < count; i++) {
+            into.docs[size + i] = doc;
+            into.values[size + i] = pool.get(first + i) + bias;
+        }
+        into.size = size + count;
+    }
+
+    /** For the thread that changes it. */
+    long[] get(int doc) {
+        long cell = cells.get(placeOf(doc));
+        if (cell == 0 || pool == null) {
+            return cell == 0 ? new long[0] : new long[] {cell + bias};
+        }
+        Entries entries = new Entries();
+        append(doc, cell, entries);
+        return Arrays.copyOf(entries.values, entries.size);
+    }
+
+    /** A document that is not in the table gets the last cell, which stays 0. A free place may be taken at any time. */
+    private int placeOf(int doc) {
+        if (keys == null) {
+            return doc;
+        }
+        int place = probe(keys, doc);
+        return keys[place] == doc + 1 ? place : keys.length - 1;
+    }
+
+    private static int probe(int[] keys, int doc) {
+        int last = keys.length - 1;
+        int place = BitMixer.mixPhi(doc) & last;
+        while (place == last || (keys[place] != 0 && keys[place] != doc + 1)) {
+            place = (place + 1) & last;
+        }
+        return place;
+    }
+
+    /** Whether {@link #put} has room for these values. */
+    boolean fits(int doc, long[] values) {
+        if (values.length == 0) {
+            return true;
+        }
+        if (keys != null && keysUsed >= keys.length / 2 && placeOf(doc) == keys.length - 1) {
+            return false;
+        }
+        if (pool == null) {
+            return values.length == 1 && values[0] != bias && cells.fits(values[0] - bias);
+        }
+        return values.length < pool.size() - poolUsed
+                && pool.fits(values.length)
+                && Arrays.stream(values).allMatch(value -> pool.fits(value - bias));
+    }
+
+    void put(int doc, long[] values, int count) {
+        if (count == 0) {
+            cells.set(placeOf(doc), 0);
+            return;
+        }
+        int place = keys == null ? doc : probe(keys, doc);
+        if (keys != null && keys[place] == 0) {
+            keys[place] = doc + 1;
+            keysUsed++;
+        }
+        if (pool == null) {
+            cells.set(place, values[0] - bias);
+            return;
+        }
+        int start = poolUsed;
+        pool.set(poolUsed++, count);
+        for (int i = 0; i < count; i++) {
+            pool.set(poolUsed++, values[i] - bias);
+        }
+        cells.set(place, start);
+    }
+
+    /** In no order. */
+    @Override
+    public void forEach(Sink sink) throws IOException {
+        Entries entries = new Entries();
+        for (int place = 0; place < cells.size(); place++) {
+            int doc = keys == null ? place : keys[place] - 1;
+            entries.size = 0;
+            append(doc, cells.get(place), entries);
+            if (entries.size > 0) {
+                sink.accept(doc, entries.values, entries.size);
+            }
+        }
+    }
+}

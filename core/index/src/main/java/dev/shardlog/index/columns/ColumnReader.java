@@ -1,0 +1,92 @@
+package dev.shardlog.index.columns;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's reader of a column, as it was at the instant of a view. */
+public final class ColumnReader {
+    /** A batch stays in the processor's nearest cache. */
+    private static final int BATCH = 512;
+
+    private final Column column;
+    private final Undo undo;
+    private Entries entries = new Entries();
+    private Entries spare = new Entries();
+    private @Nullable SortedSetDocValues builtTerms;
+
+    ColumnReader(Column column, Revision view) {
+        this.column = column;
+        this.undo = new Undo(column, view);
+    }
+
+    public Column column() {
+        return column;
+    }
+
+    /** Gives the values of some rising documents, in batches that divide no document's. */
+    public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
+        for (int from = 0; from < count; ) {
+            int to = column.cells().read(docs, from, Math.min(count, from + BATCH), entries);
+            List<Patch> patches = undo.afterReading();
+            for (int i = patches.size() - 1; i >= 0; i--) {
+                putBack(patches.get(i), docs, from, to);
+            }
+            from = to;
+            batches.accept(entries);
+        }
+    }
+
+    private void putBack(Patch patch, int[] docs, int from, int to) {
+        int[] changed = patch.docs();
+        int copied = -1;
+        for (int i = DocSet.seek(changed, 0, changed.length, docs[from]);
+                i < changed.length && changed[i] <= docs[to - 1];
+                i++) {
+            int doc = changed[i];
+            if (Arrays.binarySearch(docs, from, to, doc) < 0) {
+                continue;
+            }
+            if (copied < 0) {
+                copied = 0;
+                spare.size = 0;
+            }
+            int first = DocSet.seek(entries.docs, copied, entries.size, doc);
+            spare.addAll(entries, copied, first);
+            for (long value : (long[]) requireNonNull(patch.values()[i])) {
+                spare.add(doc, value);
+            }
+            copied = DocSet.seek(entries.docs, first, entries.size, doc + 1);
+        }
+        if (copied >= 0) {
+            Entries patched = spare;
+            patched.addAll(entries, copied, entries.size);
+            spare = entries;
+            entries = patched;
+        }
+    }
+
+    /** Its bytes last until the next call. */
+    public BytesRef termOf(int number) throws IOException {
+        return number < column.builtTerms() ? builtTerms().lookupOrd(number) : column.addedTerm(number);
+    }
+
+    /** A term's place among those that the segment was built with, in the manner of {@link Arrays#binarySearch}. */
+    public int placeOf(BytesRef term) throws IOException {
+        return column.builtTerms() == 0 ? -1 : (int) builtTerms().lookupTerm(term);
+    }
+
+    private SortedSetDocValues builtTerms() throws IOException {
+        if (builtTerms == null) {
+            builtTerms = DocValues.getSortedSet(column.segment(), column.field());
+        }
+        return builtTerms;
+    }
+}

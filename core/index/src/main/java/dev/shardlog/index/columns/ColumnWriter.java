@@ -1,0 +1,131 @@
+package dev.shardlog.index.columns;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the changes to one column, and makes them when a view is published. */
+final class ColumnWriter {
+    /** Looking a term up in the segment takes microseconds, so the first ones that are met are remembered. */
+    private static final int REMEMBERED_TERMS = 64;
+
+    /** Added terms are kept until they number this many more than twice those that were in use at the last count. */
+    private static final int SPARE_TERMS = 1024;
+
+    private final Map<String, Integer> termNumbers = new HashMap<>();
+    private IntObjectHashMap<long[]> pending = new IntObjectHashMap<>();
+    private volatile Column column;
+    private volatile boolean indexed;
+    private @Nullable SortedSetDocValues builtTerms;
+    private int termsInUse;
+
+    ColumnWriter(Column column) {
+        this.column = column;
+    }
+
+    /** Any thread may call. */
+    Column column() {
+        return column;
+    }
+
+    /** Whether the field's terms belong in postings too. Any thread may call. */
+    boolean isIndexed() {
+        return indexed;
+    }
+
+    long[] numbersOf(List<String> terms, boolean inPostings) throws IOException {
+        if (inPostings && !indexed) {
+            indexed = true;
+        }
+        long[] numbers = new long[terms.size()];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = numberOf(terms.get(i));
+        }
+        return numbers.length < 2
+                ? numbers
+                : Arrays.stream(numbers).sorted().distinct().toArray();
+    }
+
+    private int numberOf(String term) throws IOException {
+        Integer known = termNumbers.get(term);
+        if (known != null) {
+            return known;
+        }
+        if (builtTerms == null) {
+            builtTerms = DocValues.getSortedSet(column.segment(), column.field());
+        }
+        BytesRef bytes = new BytesRef(term);
+        int built = (int) builtTerms.lookupTerm(bytes);
+        int number = built >= 0 ? built : column.addTerm(bytes);
+        if (built < 0 || termNumbers.size() < REMEMBERED_TERMS + addedTerms()) {
+            termNumbers.put(term, number);
+        }
+        return number;
+    }
+
+    private int addedTerms() {
+        return column.termCount() - column.builtTerms();
+    }
+
+    /** Returns whether it is the first change since the last view. */
+    boolean set(int doc, long[] values) {
+        boolean first = pending.isEmpty();
+        if (!pending.containsKey(doc) && Arrays.equals(values, column.cells().get(doc))) {
+            return false;
+        }
+        pending.put(doc, values);
+        return first;
+    }
+
+    /** What {@link #write} will replace. */
+    Patch oldValues() {
+        int[] docs = Patch.docsOf(pending);
+        return new Patch(docs, Arrays.stream(docs).mapToObj(column.cells()::get).toArray());
+    }
+
+    void write(int[] docs, long revision) throws IOException {
+        column.write(docs, Arrays.stream(docs).mapToObj(pending::get).toArray(long[][]::new));
+        pending = new IntObjectHashMap<>();
+        // Counting reads the whole column, so a large one waits longer.
+        if (addedTerms() > 2 * termsInUse + SPARE_TERMS + column.segment().maxDoc() / 64) {
+            forgetUnusedTerms(revision);
+        }
+    }
+
+    /** A keyword that gets ever new values would otherwise keep them all. Term numbers change, so it takes a new column. */
+    private void forgetUnusedTerms(long revision) throws IOException {
+        Column old = column;
+        LeafReader segment = old.segment();
+        Map<Long, Integer> renumbered = new HashMap<>();
+        Column fresh = new Column(
+                segment,
+                old.field(),
+                true,
+                sink -> old.cells().forEach((doc, values, count) -> {
+                    for (int i = 0; i < count; i++) {
+                        if (values[i] >= old.builtTerms()) {
+                            values[i] = old.builtTerms()
+                                    + (long) renumbered.computeIfAbsent(values[i], first -> renumbered.size());
+                        }
+                    }
+                    Arrays.sort(values, 0, count);
+                    sink.accept(doc, values, count);
+                }));
+        termNumbers.clear();
+        renumbered.entrySet().stream().sorted(Map.Entry.comparingByValue()).forEach(entry -> {
+            BytesRef term = old.addedTerm(entry.getKey().intValue());
+            termNumbers.put(term.utf8ToString(), fresh.addTerm(term));
+        });
+        termsInUse = renumbered.size();
+        fresh.succeed(old, revision);
+        column = fresh;
+    }
+}

@@ -1,0 +1,212 @@
+package dev.shardlog.index.columns;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of one partition, which of their documents are live, and their values. One thread changes them, and nobody
+ * sees a change until that thread {@linkplain #publish publishes} all of them at once. Any thread may call {@link #prepare} and
+ * {@link #acquire}. After an exception it can only be closed.
+ */
+public final class LiveColumns implements AutoCloseable {
+    private final List<SegmentColumns> segments = new CopyOnWriteArrayList<>();
+    private final List<SegmentColumns> dropped = new ArrayList<>();
+    private final List<ColumnWriter> changedColumns = new ArrayList<>();
+    private final List<SegmentColumns> changedParts = new ArrayList<>();
+
+    /** From the oldest whose view may be held to the newest. */
+    private final Deque<Revision> chain = new ArrayDeque<>(List.of(new Revision(0, Map.of())));
+
+    private volatile @Nullable View newest = new View(List.of(), chain.getLast());
+    private boolean liveChanged;
+
+    /** Loads the columns that are changing in other segments, so that the writer need not. The reader has no deletions. */
+    public SegmentColumns prepare(LeafReader reader, Documents documents) throws IOException {
+        Set<String> changing = new HashSet<>();
+        segments.forEach(other -> other.writers.forEach((field, writer) -> {
+            if (writer.column().changed().count() > 0) {
+                changing.add(field);
+            }
+        }));
+        SegmentColumns segment = new SegmentColumns(reader, documents);
+        for (FieldInfo field : reader.getFieldInfos()) {
+            if (changing.contains(field.name)) {
+                writerOf(segment, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET);
+            }
+        }
+        return segment;
+    }
+
+    /** All its documents are dead at first. Its reader is retained until it is dropped and no view has it. */
+    public void add(SegmentColumns segment) {
+        segment.reader().incRef();
+        segments.add(segment);
+    }
+
+    public void drop(SegmentColumns segment) {
+        if (segments.remove(segment)) {
+            dropped.add(segment);
+        }
+    }
+
+    public void revive(SegmentColumns segment, int doc) {
+        liveChanged |= segment.setLive(doc, true);
+    }
+
+    public void kill(SegmentColumns segment, int doc) {
+        liveChanged |= segment.setLive(doc, false);
+    }
+
+    public boolean isLive(SegmentColumns segment, int doc) {
+        return segment.isLive(doc);
+    }
+
+    public int liveCount(SegmentColumns segment) {
+        return segment.liveCount();
+    }
+
+    /** Keeps something immutable with a document, which {@link Documents#read} is given. */
+    public void setLivePart(SegmentColumns segment, int doc, @Nullable Object part) {
+        if (segment.setLivePart(doc, part)) {
+            changedParts.add(segment);
+        }
+    }
+
+    /** The last that was set, published or not. */
+    public @Nullable Object livePart(SegmentColumns segment, int doc) {
+        return segment.livePart(doc);
+    }
+
+    /** Replaces a document's values of a field, which may be new to the segment. They may be none, and in any order. */
+    public void setNumbers(SegmentColumns segment, int doc, String field, long[] values) throws IOException {
+        long[] sorted = values.clone();
+        Arrays.sort(sorted);
+        if (segment.writers.containsKey(field) || !wasBuiltWith(segment.reader(), doc, field, sorted)) {
+            set(writerOf(segment, field, false), doc, sorted);
+        }
+    }
+
+    /** Like {@link #setNumbers}. */
+    public void setKeywords(SegmentColumns segment, int doc, String field, boolean indexed, List<String> terms)
+            throws IOException {
+        if (segment.writers.containsKey(field) || !wasBuiltWith(segment.reader(), doc, field, terms)) {
+            ColumnWriter writer = writerOf(segment, field, true);
+            set(writer, doc, writer.numbersOf(terms, indexed));
+        }
+    }
+
+    private void set(ColumnWriter writer, int doc, long[] values) {
+        if (writer.set(doc, values)) {
+            changedColumns.add(writer);
+        }
+    }
+
+    /** A column that can change stays in memory, so a value that is only repeated must not load it. */
+    private static boolean wasBuiltWith(LeafReader segment, int doc, String field, long[] values) throws IOException {
+        SortedNumericDocValues built = DocValues.getSortedNumeric(segment, field);
+        long[] found = new long[built.advanceExact(doc) ? built.docValueCount() : 0];
+        for (int i = 0; i < found.length; i++) {
+            found[i] = built.nextValue();
+        }
+        return Arrays.equals(found, values);
+    }
+
+    private static boolean wasBuiltWith(LeafReader segment, int doc, String field, List<String> terms)
+            throws IOException {
+        SortedSetDocValues built = DocValues.getSortedSet(segment, field);
+        Set<String> found = new HashSet<>();
+        for (int left = built.advanceExact(doc) ? built.docValueCount() : 0; left > 0; left--) {
+            found.add(built.lookupOrd(built.nextOrd()).utf8ToString());
+        }
+        return found.equals(new HashSet<>(terms));
+    }
+
+    private static ColumnWriter writerOf(SegmentColumns segment, String field, boolean hasTerms) throws IOException {
+        ColumnWriter writer = segment.writers.get(field);
+        if (writer == null) {
+            writer = new ColumnWriter(Column.load(segment.reader(), field, hasTerms));
+            segment.writers.put(field, writer);
+        }
+        return writer;
+    }
+
+    /** Makes a view with every change so far, and returns false if there was none. It waits for no reader. */
+    public boolean publish() throws IOException {
+        if (!liveChanged && dropped.isEmpty() && changedColumns.isEmpty() && changedParts.isEmpty()) {
+            return false;
+        }
+        Map<Object, Patch> replaced = new HashMap<>();
+        changedColumns.forEach(writer -> replaced.put(writer.column(), writer.oldValues()));
+        changedParts.forEach(segment -> replaced.put(segment, segment.oldParts()));
+        Revision revision = new Revision(chain.getLast().number + 1, replaced);
+        chain.getLast().next = revision;
+        chain.add(revision);
+        // No reader may meet a new value and then miss the link to the old one.
+        VarHandle.storeStoreFence();
+        for (ColumnWriter writer : changedColumns) {
+            writer.write(requireNonNull(replaced.get(writer.column())).docs(), revision.number);
+        }
+        changedParts.forEach(segment ->
+                segment.writeParts(requireNonNull(replaced.get(segment)).docs()));
+        changedColumns.clear();
+        changedParts.clear();
+        liveChanged = false;
+        show(new View(segments, revision));
+        // A dead link that has reached the collector's old generation would drag all later ones there.
+        while (chain.getFirst().released) {
+            chain.removeFirst().next = null;
+        }
+        return true;
+    }
+
+    private void show(@Nullable View view) throws IOException {
+        View old = newest;
+        List<SegmentColumns> gone = List.copyOf(dropped);
+        dropped.clear();
+        newest = view;
+        IOUtils.applyToAll(gone, segment -> segment.reader().decRef());
+        if (old != null) {
+            old.close();
+        }
+    }
+
+    /** The newest view, which the caller must close. */
+    public View acquire() {
+        while (true) {
+            View view = newest;
+            if (view == null) {
+                throw new AlreadyClosedException("the partition is closed");
+            }
+            if (view.tryRetain()) {
+                return view;
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        segments.forEach(this::drop);
+        show(null);
+    }
+}

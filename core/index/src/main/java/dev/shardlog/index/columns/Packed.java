@@ -1,0 +1,83 @@
+package dev.shardlog.index.columns;
+
+/** Unsigned numbers of 1, 2, 4 or 8 bytes. Searches are bound by memory, so a narrower column is a faster one. */
+final class Packed {
+    private final int width;
+    private final int size;
+    private final byte[] bytes;
+    private final char[] chars;
+    private final int[] ints;
+    private final long[] longs;
+
+    /** @param most unsigned */
+    Packed(int size, long most) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(most);
+        this.size = size;
+        this.width = bits <= 8 ? 1 : bits <= 16 ? 2 : bits <= 32 ? 4 : 8;
+        this.bytes = new byte[width == 1 ? size : 0];
+        this.chars = new char[width == 2 ? size : 0];
+        this.ints = new int[width == 4 ? size : 0];
+        this.longs = new long[width == 8 ? size : 0];
+    }
+
+    int size() {
+        return size;
+    }
+
+    long bytes() {
+        return (long) size * width;
+    }
+
+    /** The greatest number that fits, unsigned. */
+    long most() {
+        return -1L >>> (Long.SIZE - Byte.SIZE * width);
+    }
+
+    boolean fits(long number) {
+        return (number & ~most()) == 0;
+    }
+
+    long get(int place) {
+        return switch (width) {
+            case 1 -> Byte.toUnsignedLong(bytes[place]);
+            case 2 -> chars[place];
+            case 4 -> Integer.toUnsignedLong(ints[place]);
+            default -> longs[place];
+        };
+    }
+
+    void set(int place, long number) {
+        switch (width) {
+            case 1 -> bytes[place] = (byte) number;
+            case 2 -> chars[place] = (char) number;
+            case 4 -> ints[place] = (int) number;
+            default -> longs[place] = number;
+        }
+    }
+
+    /** These loops do nothing else, so that the processor waits for many cache misses at once. */
+    void gather(int[] places, int from, int count, long[] into) {
+        switch (width) {
+            case 1 -> {
+                for (int i = 0; i < count; i++) {
+                    into[i] = Byte.toUnsignedLong(bytes[places[from + i]]);
+                }
+            }
+            case 2 -> {
+                for (int i = 0; i < count; i++) {
+                    into[i] = chars[places[from + i]];
+                }
+            }
+            case 4 -> {
+                for (int i = 0; i < count; i++) {
+                    into[i] = Integer.toUnsignedLong(ints[places[from + i]]);
+                }
+            }
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    into[i] = longs[places[from + i]];
+                }
+            }
+        }
+    }
+}

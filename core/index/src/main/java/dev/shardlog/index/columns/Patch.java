@@ -1,0 +1,34 @@
+package dev.shardlog.index.columns;
+
+import java.util.Arrays;
+import org.apache.lucene.internal.hppc.IntObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A value for each of some rising documents. It is never changed. */
+record Patch(int[] docs, @Nullable Object[] values) {
+    static final Patch EMPTY = new Patch(new int[0], new Object[0]);
+
+    static int[] docsOf(IntObjectHashMap<?> changes) {
+        int[] docs = changes.keys().toArray();
+        Arrays.sort(docs);
+        return docs;
+    }
+
+    /** Where both have a document, this one's value stands. */
+    Patch over(Patch other) {
+        int[] both = new int[docs.length + other.docs.length];
+        @Nullable Object[] chosen = new Object[both.length];
+        int size = 0;
+        for (int mine = 0, theirs = 0; mine < docs.length || theirs < other.docs.length; size++) {
+            if (theirs == other.docs.length || (mine < docs.length && docs[mine] <= other.docs[theirs])) {
+                theirs += theirs < other.docs.length && docs[mine] == other.docs[theirs] ? 1 : 0;
+                both[size] = docs[mine];
+                chosen[size] = values[mine++];
+            } else {
+                both[size] = other.docs[theirs];
+                chosen[size] = other.values[theirs++];
+            }
+        }
+        return new Patch(Arrays.copyOf(both, size), Arrays.copyOf(chosen, size));
+    }
+}

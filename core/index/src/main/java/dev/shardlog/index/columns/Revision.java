@@ -1,0 +1,22 @@
+package dev.shardlog.index.columns;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One publication, as a link in the chain that leads from each view to the present. */
+final class Revision {
+    final long number;
+
+    /** The values that it replaced, by the column or the segment that had them. */
+    final Map<Object, Patch> replaced;
+
+    volatile @Nullable Revision next;
+
+    /** Whether its view has been given up by all. */
+    volatile boolean released;
+
+    Revision(long number, Map<Object, Patch> replaced) {
+        this.number = number;
+        this.replaced = replaced;
+    }
+}
