@@ -17,10 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read's search, from the cheapest place to the dearest, until it has a sound copy of the first block. Blocks only
- * ever move from shared objects to packs, so a search ends with the packs.
+ * ever move from shared objects to windows to packs, so a search ends with the packs.
  */
 final class BlockSearch {
-    private static final int MAX_EXTENTS = 256;
 
     /** Gives the blocks from the read's offset on, or none. */
     private interface Step extends Supplier<CompletableFuture<List<Block>>> {}
@@ -61,9 +60,9 @@ final class BlockSearch {
                 });
     }
 
-    /** A step that fails only leads to the next. None begins once the reader has given up. */
+    /** A step that fails only leads to the next. None begins once the reader has given up, or the service is overloaded. */
     private CompletableFuture<List<Block>> firstOf(List<Step> steps) {
-        if (steps.isEmpty()) {
+        if (steps.isEmpty() || (firstFailure != null && firstFailure.kind() == Failure.Kind.OVERLOADED)) {
             return none();
         }
         if (context.loop().hasElapsed(startNs, ObjectBackend.STORE_TIMEOUT)) {
@@ -95,14 +94,14 @@ final class BlockSearch {
     /** Fetches in parallel, and returns what comes before the first extent that cannot be had. */
     private CompletableFuture<List<Block>> fromUsualShared() {
         ObjectIndex catalog = survey.catalog();
-        List<Extent> extents =
-                catalog.extents(read.segment()).from(read.offset(), read.limit(), read.maxBytes(), MAX_EXTENTS);
+        List<Extent> extents = catalog.extents(read.segment())
+                .from(read.offset(), read.limit(), read.maxBytes(), fetcher.extentsAllowed(read));
         List<CompletableFuture<Optional<List<Block>>>> fetches = extents.stream()
-                .map(extent -> fetcher.fetchShared(read.segment(), extent))
+                .map(extent -> fetcher.fetchShared(read, extent))
                 .toList();
         return Futures.all(fetches).handle((all, error) -> {
             List<Block> blocks = new ArrayList<>();
-            List<StoredObject> missing = new ArrayList<>();
+            boolean missing = false;
             boolean unbroken = true;
             for (int i = 0; i < fetches.size(); i++) {
                 CompletableFuture<Optional<List<Block>>> fetch = fetches.get(i);
@@ -113,13 +112,16 @@ final class BlockSearch {
                     }
                     unbroken = false;
                 } else if (fetch.join().isEmpty()) {
-                    missing.add(extents.get(i).object());
+                    extents.get(i).object().missing = true;
+                    missing = true;
                     unbroken = false;
                 } else if (unbroken) {
                     blocks.addAll(fetch.join().orElseThrow());
                 }
             }
-            catalog.forget(missing);
+            if (missing) {
+                catalog.forgetMissing(read.segment());
+            }
             return blocks;
         });
     }
@@ -128,7 +130,7 @@ final class BlockSearch {
         return packs.find(read)
                 .thenCompose(range -> range.isEmpty()
                         ? none()
-                        : fetcher.fetchRange(read.segment(), range.get())
+                        : fetcher.fetchRange(read, range.get())
                                 .thenCompose(
                                         blocks -> blocks.isEmpty() ? fromAnyPack() : completedFuture(blocks.get())))
                 .exceptionallyCompose(error -> {

@@ -21,14 +21,25 @@ final class BucketQueue implements Bucket {
     private final Loop loop;
     private final Bucket bucket;
     private final int width;
+    private final @Nullable Duration patience;
     private final Deque<Runnable> queued = new ArrayDeque<>();
     private int running;
 
     /** The callers bound what is queued. */
     BucketQueue(Loop loop, Bucket bucket, int width) {
+        this(loop, bucket, width, null);
+    }
+
+    /** A request that has queued for longer than {@code patience} fails unsent, since its caller has given up. */
+    BucketQueue(Loop loop, Bucket bucket, int width, @Nullable Duration patience) {
+        this.patience = patience;
         this.loop = loop;
         this.bucket = bucket;
         this.width = width;
+    }
+
+    int queued() {
+        return queued.size();
     }
 
     @Override
@@ -58,7 +69,16 @@ final class BucketQueue implements Bucket {
 
     private <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> request) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        queued.add(() -> attempt(request, 1, result));
+        long queuedAtNs = loop.nowNs();
+        queued.add(() -> {
+            if (patience != null && loop.hasElapsed(queuedAtNs, patience)) {
+                release();
+                loop.execute(() -> result.completeExceptionally(
+                        new Failure(Failure.Kind.OVERLOADED, "too many reads wait for the object store")));
+            } else {
+                attempt(request, 1, result);
+            }
+        });
         startQueued();
         return result;
     }

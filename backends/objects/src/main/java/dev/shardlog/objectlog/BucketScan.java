@@ -10,10 +10,12 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Offload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,11 +34,13 @@ import org.slf4j.LoggerFactory;
 final class BucketScan {
     private static final Logger LOG = LoggerFactory.getLogger(BucketScan.class);
 
-    /** The objects, by sequence, and the directories that a listing has shown. */
-    private record Listed(NavigableSet<Long> sequences, List<Keys.Directory> directories) {}
+    /** What a listing has shown: every key, and then the shared objects, the directories and the windows. */
+    private record Listed(
+            Set<String> keys, NavigableSet<Long> sequences, List<Keys.Directory> directories, List<Long> windows) {}
 
     private final Loop loop;
     private final Registry registry;
+    private final Offload offload;
     private final BucketQueue store;
     private final Fences fences;
     private final ObjectIndex catalog;
@@ -56,6 +61,7 @@ final class BucketScan {
     BucketScan(ServiceContext context, BucketQueue store, Fences fences, long incarnation) {
         this.loop = context.loop();
         this.registry = context.registry();
+        this.offload = context.offload();
         this.store = store;
         this.fences = fences;
         this.catalog = new ObjectIndex(incarnation);
@@ -80,6 +86,27 @@ final class BucketScan {
     /** Adds every readable object that a listing shows. */
     CompletableFuture<Done> refresh() {
         return refreshing.run();
+    }
+
+    /** Refreshes, and also forgets what the incarnation's own service has deleted. */
+    CompletableFuture<Done> follow() {
+        return list().thenCompose(listed -> load(listed)
+                .thenCompose(done ->
+                        catalog.noteUnlisted(listed.keys(), watermark.get().sequence())
+                                ? Slices.forEach(loop, catalog.segments(), catalog::forgetMissing)
+                                : Done.now()));
+    }
+
+    /** Lets shared objects give way to windows. A sealer may not see a window yet, so the watermark must name its runs. */
+    CompletableFuture<Done> releaseMerged() {
+        return Slices.forEach(
+                loop,
+                catalog.segments(),
+                segment -> catalog.releaseMerged(
+                        segment,
+                        registry.fate(segment) instanceof Fate.Open
+                                ? watermark.get().tail(segment, Stream.empty())
+                                : Long.MAX_VALUE));
     }
 
     /** Also asks for the objects that a listing leaves out, from the watermark on. */
@@ -115,8 +142,12 @@ final class BucketScan {
                 .thenApply(done -> provedTail(segment));
     }
 
+    /** The watermark bridges a gap, such as a lost window. The last block must be found, or the bucket may be an old copy. */
     private long provedTail(SegmentId segment) {
-        long tail = catalog.extents(segment).tail();
+        long bridged = watermark.get().tail(segment, catalog.spans(segment));
+        long tail = catalog.extents(segment).covering(bridged - 1).isEmpty()
+                ? catalog.extents(segment).tail()
+                : bridged;
         Optional<String> damage = mayHideTail(segment);
         if (damage.isPresent()) {
             throw Failure.unknown("the end of segment " + segment + " may lie in " + damage.get());
@@ -182,8 +213,10 @@ final class BucketScan {
 
     private CompletableFuture<Listed> list() {
         return store.listAll(Keys.log(catalog.incarnation()), "").thenApply(items -> {
-            Listed listed = new Listed(new TreeSet<>(), new ArrayList<>());
+            Listed listed = new Listed(new HashSet<>(), new TreeSet<>(), new ArrayList<>(), new ArrayList<>());
             for (Bucket.Item item : items) {
+                listed.keys().add(item.key());
+                Keys.parseWindow(item.key()).ifPresent(listed.windows()::add);
                 Keys.parseDirectory(item.key()).ifPresent(listed.directories()::add);
                 Keys.parseSequence(item.key()).ifPresent(listed.sequences()::add);
             }
@@ -209,7 +242,31 @@ final class BucketScan {
                 .thenCombine(loadTables(unknown.tailSet(described, false)), (older, newer) -> {
                     listed.directories().forEach(catalog::add);
                     return Done.DONE;
-                });
+                })
+                .thenCombine(
+                        Futures.all(listed.windows().stream()
+                                .filter(number -> !catalog.knowsWindow(number))
+                                .map(this::loadWindow)
+                                .toList()),
+                        (done, windows) -> done);
+    }
+
+    /** One that cannot be read hides no tail: what only a window holds, the watermark names. */
+    private CompletableFuture<Done> loadWindow(long number) {
+        String key = Keys.window(catalog.incarnation(), number);
+        return Table.fetch(store, key, number)
+                .thenApply(table -> {
+                    // Cleanup may have given it up meanwhile.
+                    table.filter(found -> found.sequence() == number && !catalog.knowsWindow(number))
+                            .ifPresent(catalog::addWindow);
+                    return Done.DONE;
+                })
+                .exceptionally(error -> skip(key, error));
+    }
+
+    private static Done skip(String key, Throwable error) {
+        LOG.info("cannot read {}: {}", key, Failure.of(error).getMessage());
+        return Done.DONE;
     }
 
     /**
@@ -218,21 +275,14 @@ final class BucketScan {
      */
     private CompletableFuture<Done> loadDirectory(Keys.Directory directory, Set<Long> unknown) {
         return store.get(directory.key())
-                .thenApply(bytes -> {
-                    for (Table table : bytes.map(Table::splitDirectory).orElse(List.of())) {
-                        if (unknown.remove(table.sequence()) || holdsOpenSegment(table)) {
-                            catalog.add(table);
-                        }
+                .thenApply(found -> found.orElse(new byte[0]))
+                .thenCompose(bytes -> offload.run(bytes.length, () -> Table.splitDirectory(bytes)))
+                .thenCompose(tables -> Slices.forEach(loop, tables, table -> {
+                    if (unknown.remove(table.sequence()) || holdsOpenSegment(table)) {
+                        catalog.add(table);
                     }
-                    return Done.DONE;
-                })
-                .exceptionally(error -> {
-                    LOG.info(
-                            "cannot read {}: {}",
-                            directory.key(),
-                            Failure.of(error).getMessage());
-                    return Done.DONE;
-                });
+                }))
+                .exceptionally(error -> skip(directory.key(), error));
     }
 
     private boolean holdsOpenSegment(Table table) {

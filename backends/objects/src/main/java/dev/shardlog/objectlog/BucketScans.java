@@ -16,7 +16,7 @@ final class BucketScans {
 
     BucketScans(ServiceContext context, Fences fences) {
         this.context = context;
-        this.store = context.lane(48);
+        this.store = context.lane(128);
         this.fences = fences;
     }
 

@@ -59,6 +59,15 @@ final class Cleaner {
         repeat(packs::round);
     }
 
+    /** The bytes that this service should have packed by now, and has not. */
+    long backlogBytes() {
+        return surveys.catalogs().stream()
+                .filter(catalog -> context.looksAfter(catalog.incarnation()))
+                .mapToLong(
+                        catalog -> catalog.unpackedBytes(loop, context.tuning().packAfter()))
+                .sum();
+    }
+
     private void repeat(Supplier<CompletableFuture<?>> chore) {
         loop.schedule(
                 PAUSE,
@@ -73,6 +82,9 @@ final class Cleaner {
         List<CompletableFuture<Done>> deletes = new ArrayList<>();
         for (BucketScan survey : surveys.all()) {
             survey.catalog().prune(context.registry(), loop.nowNs());
+            if (context.standsByFor(survey.catalog().incarnation())) {
+                continue;
+            }
             deletes.add(deleteGarbage(survey)
                     .thenCompose(done -> survey.catalog()
                                     .hasGarbageFrom(survey.watermark().get().sequence())
@@ -105,7 +117,9 @@ final class Cleaner {
                 .filter(survey ->
                         survey.catalog().incarnation() == context.presence().incarnation()
                                 || survey.watermark().hasOnlySpentSpans())
-                .map(survey -> survey.watermark().updateSpans())
+                .map(survey -> survey.watermark()
+                        .updateSpans()
+                        .thenCompose(done -> context.writesWindows() ? survey.releaseMerged() : Done.now()))
                 .toList());
     }
 

@@ -12,39 +12,36 @@ import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves long-lived ended segments from shared objects into packs of one shard, so that a lagging shard pins only its
+ * Moves long-lived ended segments from windows and shared objects into packs of one shard, so that a lagging shard pins only its
  * own data and old data needs no memory.
  *
- * <p>A round packs a group of neighbouring shards, and reads one range of each shared object for all of them. It keeps
- * no record: after a crash the runs that are still in shared objects are packed again, which wastes only space.
+ * <p>A round packs a group of neighbouring shards, and reads one range of each object for all of them. It keeps
+ * no record: after a crash the runs that are still in the catalog are packed again, which wastes only space.
  */
 final class Compactor {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final int MAX_PACKS_PER_ROUND = 32;
 
-    /** A service stores at most one pack in the time of this many uploads. */
-    private static final int FLUSHES_PER_PACK = 8;
-
-    private static final Duration LISTING_PAUSE = Duration.ofSeconds(1);
+    /** A service stores at most one small pack in the time of this many uploads. Full ones are worth their requests. */
+    private static final int FLUSHES_PER_SMALL_PACK = 8;
 
     private final ServiceContext context;
     private final Loop loop;
     private final BucketQueue reads;
-    private final BucketQueue writes;
+    private final VerifiedPuts puts;
     private final PackSweeper sweeper;
     private final PackFinder packs;
     private final Fetcher fetcher;
@@ -58,7 +55,7 @@ final class Compactor {
         this.context = context;
         this.loop = context.loop();
         this.reads = context.lane(32);
-        this.writes = context.lane(2);
+        this.puts = new VerifiedPuts(loop, context.lane(16), context.copier());
         this.sweeper = sweeper;
         this.packs = new PackFinder(reads);
         this.fetcher = fetcher;
@@ -70,29 +67,48 @@ final class Compactor {
                 .values()
                 .removeIf(sinceNs -> loop.hasElapsed(sinceNs, context.tuning().sweepEvery()));
         List<PackDraft> drafts = plan(catalog);
-        Map<String, PackDraft> byKey = new LinkedHashMap<>();
-        Map<Long, List<Source>> byObject = new TreeMap<>();
-        for (PackDraft draft : drafts) {
-            byKey.put(draft.allocate(loop.random().nextLong()), draft);
-            for (Source source : draft.sources()) {
-                byObject.computeIfAbsent(source.extent().object().sequence, sequence -> new ArrayList<>())
-                        .add(source);
-            }
+        if (drafts.isEmpty()) {
+            return completedFuture(0);
         }
-        List<StoredObject> missing = new ArrayList<>();
-        Duration pace = Duration.ofNanos(
-                context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_PACK * drafts.size());
-        return Futures.all(byObject.values().stream()
-                        .map(sources -> copy(catalog, sources, missing))
-                        .toList())
-                .thenCompose(copied -> {
-                    catalog.forget(missing);
-                    return Futures.all(byKey.entrySet().stream()
-                            .filter(pack -> pack.getValue().isComplete())
-                            .map(pack -> store(catalog, pack.getKey(), pack.getValue()))
-                            .toList());
+        long small = drafts.stream()
+                .filter(draft -> draft.bytes() < context.tuning().hurryBytes())
+                .count();
+        Duration pace =
+                Duration.ofNanos(context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_SMALL_PACK * small);
+        long nonce = loop.random().nextLong();
+        return context.copier()
+                .run(() -> {
+                    drafts.forEach(draft -> draft.allocate(nonce));
+                    return ranges(drafts);
                 })
+                .thenCompose(ranges -> Futures.all(
+                        ranges.stream().map(sources -> copy(catalog, sources)).toList()))
+                .thenCompose(copied -> Futures.all(drafts.stream()
+                        .filter(PackDraft::isComplete)
+                        .map(draft -> store(catalog, draft))
+                        .toList()))
                 .thenCombine(loop.sleep(pace), (stored, paced) -> Collections.frequency(stored, true));
+    }
+
+    /** Groups the sources that one request can get: those of one object, in order, with no long gap between. */
+    private List<List<Source>> ranges(List<PackDraft> drafts) {
+        List<List<Source>> ranges = new ArrayList<>();
+        Extent last = null;
+        for (Source source : drafts.stream()
+                .flatMap(draft -> draft.sources().stream())
+                .sorted(Comparator.comparing((Source each) -> each.extent().object().key)
+                        .thenComparingInt(each -> each.extent().at()))
+                .toList()) {
+            Extent extent = source.extent();
+            if (last == null
+                    || !last.object().equals(extent.object())
+                    || extent.at() - last.at() - last.bytes() > context.tuning().objectBytes() / 16) {
+                ranges.add(new ArrayList<>());
+            }
+            ranges.getLast().add(source);
+            last = extent;
+        }
+        return ranges;
     }
 
     /** A shard is due when one of its segments is. Its younger ended segments go along, which makes fewer packs. */
@@ -124,40 +140,48 @@ final class Compactor {
         return drafts;
     }
 
-    private CompletableFuture<Done> copy(ObjectIndex catalog, List<Source> sources, List<StoredObject> missing) {
-        StoredObject object = sources.getFirst().extent().object();
-        int from =
-                sources.stream().mapToInt(source -> source.extent().at()).min().orElseThrow();
-        int to = sources.stream()
-                .mapToInt(source -> source.extent().at() + source.extent().bytes())
-                .max()
-                .orElseThrow();
-        return reads.get(object.key, from, to - from).handle((range, error) -> {
-            if (error != null) {
-                sources.forEach(source -> setAside(source, Failure.of(error)));
-            } else if (range.isEmpty()) {
-                missing.add(object);
-                sources.forEach(source -> setAside(source, Failure.unknown("it is gone")));
-            } else {
-                sources.forEach(source ->
-                        copy(catalog, source, range.get(), source.extent().at() - from));
-            }
-            return Done.DONE;
-        });
+    private CompletableFuture<?> copy(ObjectIndex catalog, List<Source> sources) {
+        Extent first = sources.getFirst().extent();
+        Extent last = sources.getLast().extent();
+        StoredObject object = first.object();
+        return reads.get(object.key, first.at(), last.at() + last.bytes() - first.at())
+                .thenCompose(range -> {
+                    if (range.isEmpty()) {
+                        object.missing = true;
+                        sources.stream().map(Source::segment).distinct().forEach(catalog::forgetMissing);
+                        throw Failure.unknown("it is gone");
+                    }
+                    return context.copier().run(() -> copySound(sources, range.get(), first.at()));
+                })
+                .handle((damaged, error) -> {
+                    if (error != null) {
+                        sources.forEach(source -> setAside(source, Failure.of(error)));
+                    } else {
+                        damaged.forEach((source, damage) -> {
+                            setAside(source, damage);
+                            loop.detach(releaseIfPacked(catalog, source.segment(), source.extent()));
+                        });
+                    }
+                    return Done.DONE;
+                });
     }
 
-    private void copy(ObjectIndex catalog, Source source, byte[] range, int at) {
-        try {
-            source.draft().copy(source, range, at);
-        } catch (Failure damage) {
-            setAside(source, damage);
-            loop.detach(releaseIfPacked(catalog, source.segment(), source.extent()));
+    /** Copies from a range that starts at {@code from} in its object, and gives the sources that are damaged. */
+    private static Map<Source, Failure> copySound(List<Source> sources, byte[] range, int from) {
+        Map<Source, Failure> damaged = new LinkedHashMap<>();
+        for (Source source : sources) {
+            try {
+                source.draft().copy(source, range, source.extent().at() - from);
+            } catch (Failure damage) {
+                damaged.put(source, damage);
+            }
         }
+        return damaged;
     }
 
     /** A damaged copy can outlive the sound one that an earlier pack was made from. */
     private CompletableFuture<?> releaseIfPacked(ObjectIndex catalog, SegmentId segment, Extent damaged) {
-        ReadUploads read = new ReadUploads(catalog.incarnation(), segment, damaged.offset(), damaged.next(), 1);
+        ReadUploads read = new ReadUploads(catalog.incarnation(), segment, damaged.offset(), damaged.next(), 1, false);
         return packs.findAll(read)
                 .thenCompose(copies -> Futures.all(copies.stream()
                         .map(copy -> fetcher.fetchSound(segment, copy, damaged.offset()))
@@ -176,34 +200,18 @@ final class Compactor {
         failedAtNs.put(source.extent(), loop.nowNs());
     }
 
-    /** The old copies are given up only once any reader would find the pack, and it has been read back whole. */
-    private CompletableFuture<Boolean> store(ObjectIndex catalog, String key, PackDraft draft) {
-        return writes.put(key, draft.contents())
-                .thenCompose(done -> awaitListing(key))
-                .thenCompose(done -> writes.get(key))
-                .thenCompose(stored -> stored.isPresent() && Arrays.equals(stored.get(), draft.contents())
-                        ? completedFuture(true)
-                        : writes.delete(List.of(key)).thenApply(done -> false))
-                .handle((sound, error) -> {
-                    sweeper.watch(draft.sources().getLast().segment());
-                    if (error != null) {
-                        LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
-                        return false;
-                    }
-                    if (sound) {
-                        draft.releaseFrom(catalog);
-                    }
-                    return sound;
-                });
-    }
-
-    /** It also ends if the pack has gone. */
-    private CompletableFuture<Done> awaitListing(String key) {
-        return reads.isListed(key)
-                .thenCompose(listed -> listed
-                        ? Done.now()
-                        : loop.sleep(LISTING_PAUSE)
-                                .thenCompose(done -> reads.get(key, 0, 1))
-                                .thenCompose(start -> start.isEmpty() ? Done.now() : awaitListing(key)));
+    private CompletableFuture<Boolean> store(ObjectIndex catalog, PackDraft draft) {
+        String key = draft.key();
+        return puts.put(key, draft.contents()).handle((sound, error) -> {
+            sweeper.watch(draft.sources().getLast().segment());
+            if (error != null) {
+                LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
+                return false;
+            }
+            if (sound) {
+                draft.releaseFrom(catalog);
+            }
+            return sound;
+        });
     }
 }

@@ -16,10 +16,14 @@ final class DirectoryWriter {
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
+    /** With many shards, this keeps the work of loading one directory to a few milliseconds. */
+    private static final int MAX_RUNS = 1 << 16;
+
     private final ServiceContext context;
     private final Loop loop;
     private final ObjectIndex catalog;
     private final List<Table> tables = new ArrayList<>();
+    private int runs;
     private long firstAtNs;
     private long lastAtNs;
 
@@ -33,7 +37,8 @@ final class DirectoryWriter {
         lastAtNs = loop.nowNs();
         firstAtNs = tables.isEmpty() ? lastAtNs : firstAtNs;
         tables.add(stored);
-        if (tables.size() >= context.tuning().directoryObjects()) {
+        runs += stored.runs().size();
+        if (tables.size() >= context.tuning().directoryObjects() || runs >= MAX_RUNS) {
             flush();
         }
     }
@@ -55,5 +60,6 @@ final class DirectoryWriter {
                 done -> catalog.add(directory),
                 failure -> {});
         tables.clear();
+        runs = 0;
     }
 }

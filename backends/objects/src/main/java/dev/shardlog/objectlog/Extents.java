@@ -2,18 +2,22 @@ package dev.shardlog.objectlog;
 
 import dev.shardlog.loglet.SegmentId;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Where one segment's runs are stored, in the order of their offsets. Runs may be missing, or be there several times.
+ * Where one segment's runs are stored. Runs may be missing, or be there several times.
  *
- * <p>A run that rides in two consecutive objects is read from the one with the even sequence. Every shard then reads
- * the same half of the objects, and finds two runs side by side in each.
+ * <p>A run in a window holds many whole runs of shared objects, and is read in their place. A run that rides in two
+ * consecutive shared objects is read from the one with the even sequence. Every shard then reads the same half of the
+ * objects, and finds two runs side by side in each.
  */
 final class Extents {
     /** The blocks from {@code offset} up to {@code next}, which take {@code bytes} from {@code at} in an object. */
@@ -26,26 +30,45 @@ final class Extents {
         }
     }
 
-    private final List<Extent> sorted = new ArrayList<>();
+    private final ExtentList inWindows = new ExtentList();
+    private final ExtentList others = new ExtentList();
     private long confirmed;
 
     /** Where the last search for the tail ended, so that the next need not pass every run. */
     private long knownTail;
 
-    /** Files each run of an object under its segment. */
+    /** Files each run of an object under its segment, unless it is there already. */
     static void file(Table table, StoredObject object, Map<SegmentId, Extents> bySegment) {
+        boolean again = object.neededRuns > 0;
         int at = table.bytes();
         for (Table.Run run : table.runs()) {
             Extents extents = bySegment.computeIfAbsent(run.segment(), id -> new Extents());
-            int place = extents.countUpTo(object.sequence % 2 == 0 ? run.offset() - 1 : run.offset());
-            extents.sorted.add(place, new Extent(run.offset(), run.next(), object, at, run.bytes(), run.firstSend()));
+            ExtentList list = object.isWindow() ? extents.inWindows : extents.others;
+            Extent extent = new Extent(run.offset(), run.next(), object, at, run.bytes(), run.firstSend());
+            if (!again || !list.covering(run.offset()).contains(extent)) {
+                list.add(extent);
+                object.neededRuns++;
+            }
             extents.confirmed = Math.max(extents.confirmed, run.confirmed());
             at += run.bytes();
         }
     }
 
-    List<Extent> all() {
-        return Collections.unmodifiableList(sorted);
+    boolean isEmpty() {
+        return inWindows.all().isEmpty() && others.all().isEmpty();
+    }
+
+    /** Those of every copy. */
+    long bytes() {
+        return inWindows.bytes() + others.bytes();
+    }
+
+    /** In the order of their offsets, and a run in a window before those that it holds. */
+    Iterable<Extent> inOrder() {
+        List<Extent> all = new ArrayList<>(inWindows.all());
+        all.addAll(others.all());
+        all.sort(Comparator.comparingLong(Extent::offset));
+        return all;
     }
 
     /** The highest tail that any object says was confirmed. */
@@ -55,38 +78,37 @@ final class Extents {
 
     /** The end of the prefix that has no gap. */
     long tail() {
-        for (Extent extent : startingFrom(knownTail)) {
-            if (extent.offset() == knownTail) {
-                knownTail = extent.next();
-            }
+        for (Extent extent = best(knownTail); extent != null; extent = best(knownTail)) {
+            knownTail = extent.next();
         }
         return knownTail;
     }
 
-    List<Extent> beyondTail() {
-        return List.copyOf(startingFrom(tail()));
+    Stream<Extent> beyondTail() {
+        long tail = tail();
+        return Stream.concat(inWindows.startingFrom(tail).stream(), others.startingFrom(tail).stream());
     }
 
-    private List<Extent> startingFrom(long offset) {
-        return sorted.subList(countUpTo(offset - 1), sorted.size());
-    }
-
-    /** No object up to this sequence holds a block beyond the {@link #tail}, read or not; -1 if nothing shows that. */
+    /** No shared object up to this sequence holds a block beyond the {@link #tail}, read or not; -1 if nothing shows that. */
     long nothingBeyondTailUpTo() {
         long tail = tail();
-        return sorted.stream()
+        return others.all().stream()
                 .filter(extent -> extent.firstSend() && extent.offset() < tail)
                 .mapToLong(extent -> extent.object().sequence)
                 .max()
                 .orElse(-1);
     }
 
-    /** Every copy of the run that covers an offset. */
+    /** Every run that covers an offset. */
     List<Extent> covering(long offset) {
-        int last = countUpTo(offset) - 1;
-        return last < 0 || sorted.get(last).next() <= offset
-                ? List.of()
-                : List.copyOf(sorted.subList(countUpTo(sorted.get(last).offset() - 1), last + 1));
+        return Stream.concat(inWindows.covering(offset).stream(), others.covering(offset).stream())
+                .toList();
+    }
+
+    private @Nullable Extent best(long offset) {
+        List<Extent> found = inWindows.covering(offset);
+        found = found.isEmpty() ? others.covering(offset) : found;
+        return found.isEmpty() ? null : found.getFirst();
     }
 
     /**
@@ -94,51 +116,41 @@ final class Extents {
      * lie side by side make one extent.
      */
     List<Extent> from(long offset, long limit, int maxBytes, int maxCount) {
-        int last = countUpTo(offset) - 1;
-        if (last < 0 || sorted.get(last).next() <= offset) {
+        Extent first = best(offset);
+        if (first == null) {
             return List.of();
         }
-        int first = countUpTo(sorted.get(last).offset() - 1);
-        List<Extent> chain = new ArrayList<>(List.of(sorted.get(first)));
-        long bytes = chain.getFirst().offset() == offset ? chain.getFirst().bytes() : 0;
-        for (Extent extent : sorted.subList(first + 1, sorted.size())) {
-            long next = chain.getLast().next();
-            if (extent.offset() > next || next >= limit || bytes >= maxBytes || chain.size() >= maxCount) {
+        List<Extent> chain = new ArrayList<>(List.of(first));
+        long bytes = first.offset() == offset ? first.bytes() : 0;
+        while (chain.getLast().next() < limit && bytes < maxBytes && chain.size() < maxCount) {
+            Extent extent = best(chain.getLast().next());
+            if (extent == null) {
                 break;
             }
-            if (extent.offset() == next) {
-                chain.getLast()
-                        .joinedTo(extent)
-                        .ifPresentOrElse(joined -> chain.set(chain.size() - 1, joined), () -> chain.add(extent));
-                bytes += extent.bytes();
-            }
+            chain.getLast()
+                    .joinedTo(extent)
+                    .ifPresentOrElse(joined -> chain.set(chain.size() - 1, joined), () -> chain.add(extent));
+            bytes += extent.bytes();
         }
         return chain;
     }
 
     void removeIf(Predicate<Extent> unwanted, Consumer<Extent> removed) {
-        knownTail = 0;
-        sorted.removeIf(extent -> {
-            boolean goes = unwanted.test(extent);
-            if (goes) {
-                removed.accept(extent);
-            }
-            return goes;
-        });
+        boolean fromWindows = inWindows.removeIf(unwanted, removed);
+        if (others.removeIf(unwanted, removed) || fromWindows) {
+            knownTail = 0;
+        }
     }
 
-    /** The number of extents that start at or below an offset. */
-    private int countUpTo(long offset) {
-        int low = 0;
-        int high = sorted.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (sorted.get(middle).offset() <= offset) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+    /** Removes runs of shared objects that a window holds too, if {@code replaces} accepts that window and that run. */
+    void removeReplaced(BiPredicate<StoredObject, Extent> replaces, Consumer<Extent> removed) {
+        others.removeIf(
+                extent -> {
+                    List<Extent> windows = inWindows.covering(extent.offset());
+                    return !windows.isEmpty()
+                            && extent.next() <= windows.getFirst().next()
+                            && replaces.test(windows.getFirst().object(), extent);
+                },
+                removed);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
+import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.util.ArrayDeque;
@@ -22,15 +23,28 @@ import org.jspecify.annotations.Nullable;
  * Gets the blocks of extents. New objects and old ones have separate caches, so that a reader that catches up never
  * evicts what a takeover needs.
  *
- * <p>One lagging shard is cheapest to read in ranges, and many are cheapest from whole objects. So an object is read in
- * ranges until they have cost as much as reading it whole, which is never more than twice the better choice.
+ * <p>One lagging shard is cheapest to read in ranges, and many are cheapest from whole objects. So a shared object is read in
+ * ranges until they have cost as much as reading it whole, which is never more than twice the better choice. Windows and
+ * packs are always read in ranges.
+ *
+ * <p>The requests of takeovers have their own lane, so they never queue behind readers that catch up.
  */
 final class Fetcher {
     /** The bytes that cost about as much to move as one more request does. */
     private static final int REQUEST_COST_BYTES = 128 << 10;
 
+    private static final int MAX_EXTENTS = 256;
+
+    /** Reads get shorter as the requests that wait for their lane come near this many. */
+    private static final int MAX_QUEUED = 2048;
+
+    private static final int URGENT_WIDTH = 384;
+
     private final Loop loop;
+    private final ServiceContext context;
     private final BucketQueue store;
+    private final BucketQueue urgent;
+    private final RecentRuns recentRuns = new RecentRuns();
     private final ObjectCache recent;
     private final ObjectCache old;
     private final Map<String, CompletableFuture<Optional<byte[]>>> loading = new HashMap<>();
@@ -40,7 +54,9 @@ final class Fetcher {
 
     Fetcher(ServiceContext context, BucketQueue store) {
         this.loop = context.loop();
+        this.context = context;
         this.store = store;
+        this.urgent = new BucketQueue(loop, context.bucket(), URGENT_WIDTH, ObjectBackend.STORE_TIMEOUT);
         this.maxLoadingBytes = context.tuning().shareBytes();
         this.recent = new ObjectCache(context.tuning().shareBytes());
         this.old = new ObjectCache(context.tuning().shareBytes());
@@ -69,20 +85,35 @@ final class Fetcher {
         recent.put(object.key, contents);
     }
 
-    /** Empty if the object is gone. */
-    CompletableFuture<Optional<List<Block>>> fetchShared(SegmentId segment, Extent extent) {
+    RecentRuns recentRuns() {
+        return recentRuns;
+    }
+
+    /** How many extents a read may ask for now. */
+    int extentsAllowed(ReadUploads read) {
+        return read.urgent() ? MAX_EXTENTS : Math.clamp((MAX_QUEUED - store.queued()) / 8, 1, MAX_EXTENTS);
+    }
+
+    /** Of a shared object or a window. Empty if the object is gone. */
+    CompletableFuture<Optional<List<Block>>> fetchShared(ReadUploads read, Extent extent) {
         StoredObject object = extent.object();
+        Optional<List<Block>> inMemory = object.isWindow() ? Optional.empty() : recentRuns.get(read.segment(), extent);
+        if (inMemory.isPresent()) {
+            return completedFuture(inMemory);
+        }
         CompletableFuture<Optional<byte[]>> whole = held(object.key);
         if (whole == null) {
             object.rentBytes += REQUEST_COST_BYTES + extent.bytes();
-            if (object.rentBytes <= object.bytes) {
-                return fetchRange(segment, extent);
+            if (object.isWindow() || object.rentBytes <= object.bytes) {
+                return fetchRange(read, extent);
             }
             object.rentBytes = 0;
-            whole = load(object);
+            whole = load(object, read.urgent());
         }
         // The copy keeps a waiting read from holding on to whole objects.
-        return whole.thenApply(contents -> contents.map(all -> blocks(segment, extent, slice(all, extent), 0)))
+        return whole.thenCompose(contents -> context.copy(
+                        extent.bytes(),
+                        () -> contents.map(all -> blocks(read.segment(), extent, slice(all, extent), 0))))
                 .whenComplete((blocks, error) -> {
                     if (error != null) {
                         old.remove(object.key);
@@ -90,9 +121,25 @@ final class Fetcher {
                 });
     }
 
-    CompletableFuture<Optional<List<Block>>> fetchRange(SegmentId segment, Extent extent) {
-        return store.get(extent.object().key, extent.at(), extent.bytes())
-                .thenApply(range -> range.map(bytes -> blocks(segment, extent, bytes, 0)));
+    /** A range that is longer than the read is kept, since a reader with small pages comes back for the rest. */
+    CompletableFuture<Optional<List<Block>>> fetchRange(ReadUploads read, Extent extent) {
+        String name = extent.object().key + "@" + extent.at() + "+" + extent.bytes();
+        byte[] kept = old.get(name);
+        return (kept != null
+                        ? completedFuture(Optional.of(kept))
+                        : lane(read.urgent()).get(extent.object().key, extent.at(), extent.bytes()))
+                .thenCompose(range -> context.copy(
+                                extent.bytes(), () -> range.map(bytes -> blocks(read.segment(), extent, bytes, 0)))
+                        .thenApply(blocks -> {
+                            if (range.isPresent() && extent.bytes() > read.maxBytes()) {
+                                old.put(name, range.get());
+                            }
+                            return blocks;
+                        }));
+    }
+
+    private BucketQueue lane(boolean isUrgent) {
+        return isUrgent ? urgent : store;
     }
 
     /** The sound blocks of one copy of a run, from the one that covers an offset. There are none if that one is not. */
@@ -162,13 +209,18 @@ final class Fetcher {
 
     /** Loads wait their turn, since a few small reads can each ask for hundreds of large objects. */
     @SuppressWarnings("FutureReturnValueIgnored") // The map's copy of the future is not the one that reports.
-    private CompletableFuture<Optional<byte[]>> load(StoredObject object) {
+    private CompletableFuture<Optional<byte[]>> load(StoredObject object, boolean isUrgent) {
         CompletableFuture<Optional<byte[]>> whole = new CompletableFuture<>();
         loading.put(object.key, whole);
-        queuedLoads.add(() -> {
+        Runnable start = () -> {
             loadingBytes += object.bytes;
-            loop.when(store.get(object.key), whole::complete, whole::completeExceptionally);
-        });
+            loop.when(lane(isUrgent).get(object.key), whole::complete, whole::completeExceptionally);
+        };
+        if (isUrgent) {
+            queuedLoads.addFirst(start);
+        } else {
+            queuedLoads.addLast(start);
+        }
         CompletableFuture<Optional<byte[]>> kept = whole.whenComplete((contents, error) -> {
             loading.remove(object.key);
             loadingBytes -= object.bytes;

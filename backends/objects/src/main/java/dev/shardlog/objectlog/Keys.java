@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
  * <pre>
  * log/shared/INCARNATION/o-SEQUENCE     a shared object
  * log/shared/INCARNATION/d-FIRST-LAST   a directory: the tables of shared objects in that range of sequences
+ * log/shared/INCARNATION/w-NUMBER       one object of a window. Blocks only move to later keys, so no listing skips them
  * log/packs/SHARD/STOP-START-NONCE      a pack; STOP and START are each EPOCH-NUMBER-OFFSET
  * fences/INCARNATION                    never deleted
  * probe                                 put by a stalled service, to learn that the store is back
@@ -27,6 +28,7 @@ final class Keys {
     private static final String INT = "([0-7][0-9a-f]{7})";
     private static final String LONG = "([0-9a-f]{16})";
     private static final Pattern SHARED = Pattern.compile(LOG + LONG + "/o-" + LONG);
+    private static final Pattern WINDOW = Pattern.compile(LOG + LONG + "/w-" + LONG);
     private static final Pattern DIRECTORY = Pattern.compile(LOG + LONG + "/d-" + LONG + "-" + LONG);
     private static final Pattern ANY_LOG = Pattern.compile(LOG + LONG + "/.*");
     private static final Pattern PACK =
@@ -57,6 +59,10 @@ final class Keys {
 
     static String shared(long incarnation, long sequence) {
         return log(incarnation) + "o-" + HEX.toHexDigits(sequence);
+    }
+
+    static String window(long incarnation, long number) {
+        return log(incarnation) + "w-" + HEX.toHexDigits(number);
     }
 
     static Directory directory(long incarnation, long first, long last) {
@@ -93,6 +99,11 @@ final class Keys {
 
     static OptionalLong parseSequence(String key) {
         Matcher match = SHARED.matcher(key);
+        return match.matches() ? OptionalLong.of(number(match, 2)) : OptionalLong.empty();
+    }
+
+    static OptionalLong parseWindow(String key) {
+        Matcher match = WINDOW.matcher(key);
         return match.matches() ? OptionalLong.of(number(match, 2)) : OptionalLong.empty();
     }
 

@@ -34,6 +34,9 @@ public final class ObjectBackend implements Backend {
     private final Registry registry;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
+    /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
+    private final LinkedHashMap<SegmentId, Long> sealed = new LinkedHashMap<>();
+
     public ObjectBackend(Loop loop, Network network, Registry registry) {
         this.loop = loop;
         this.network = network;
@@ -87,6 +90,9 @@ public final class ObjectBackend implements Backend {
             link.tick();
         }
         links.values().removeIf(ServiceLink::isSpent);
+        while (!sealed.isEmpty() && loop.hasElapsed(sealed.firstEntry().getValue(), Loglet.SEAL_TIMEOUT)) {
+            sealed.pollFirstEntry();
+        }
     }
 
     private final class ObjectLoglet implements Loglet {
@@ -105,6 +111,7 @@ public final class ObjectBackend implements Backend {
 
         @Override
         public CompletableFuture<Long> findTail() {
+            sealed.putLast(segment, loop.nowNs());
             SealUploads request = new SealUploads(holder.incarnation(), segment);
             return ask(request, ServiceLink::isUsable, SEAL_TIMEOUT, SERVICES_TRIED)
                     .thenApply(tail -> {
@@ -117,7 +124,8 @@ public final class ObjectBackend implements Backend {
 
         @Override
         public CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes) {
-            ReadUploads request = new ReadUploads(holder.incarnation(), segment, offset, limit, maxBytes);
+            ReadUploads request = new ReadUploads(
+                    holder.incarnation(), segment, offset, limit, maxBytes, sealed.containsKey(segment));
             return ask(request, ServiceLink::isWell, STORE_TIMEOUT, SERVICES_TRIED)
                     .thenApply(answer -> Block.split(answer.joined()));
         }

@@ -4,11 +4,12 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
-import java.util.Collection;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -16,19 +17,24 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What is known of one incarnation's shared objects. It covers only what is neither dead nor packed, so it does not
+ * What is known of one incarnation's shared objects and windows. It covers only what is neither dead nor packed, so it does not
  * grow with history. It may lack objects, and may name some that another service has deleted.
  */
 final class ObjectIndex {
     private final long incarnation;
     private final NavigableMap<Long, StoredObject> objects = new TreeMap<>();
+    private final NavigableMap<Long, StoredObject> windows = new TreeMap<>();
     private final NavigableMap<SegmentId, Extents> segments = new TreeMap<>();
     private final NavigableMap<String, Keys.Directory> directories = new TreeMap<>();
     private final NavigableMap<SegmentId, Long> endedAtNs = new TreeMap<>();
     private final NavigableSet<Long> garbage = new TreeSet<>();
-    private final Set<String> emptyDirectories = new LinkedHashSet<>();
+
+    /** Directories and windows that may be deleted. Unlike shared objects, they need not wait for the watermark. */
+    private final Set<String> spentKeys = new LinkedHashSet<>();
+
     private long highestSequence = -1;
 
     ObjectIndex(long incarnation) {
@@ -40,15 +46,27 @@ final class ObjectIndex {
     }
 
     boolean isEmpty() {
-        return objects.isEmpty() && directories.isEmpty() && garbage.isEmpty() && emptyDirectories.isEmpty();
+        return objects.isEmpty()
+                && windows.isEmpty()
+                && directories.isEmpty()
+                && garbage.isEmpty()
+                && spentKeys.isEmpty();
     }
 
     boolean knows(long sequence) {
-        return objects.containsKey(sequence) || garbage.contains(sequence);
+        return isPresent(objects.get(sequence)) || garbage.contains(sequence);
+    }
+
+    boolean knowsWindow(long number) {
+        return isPresent(windows.get(number)) || spentKeys.contains(Keys.window(incarnation, number));
+    }
+
+    private static boolean isPresent(@Nullable StoredObject object) {
+        return object != null && !object.missing;
     }
 
     boolean knows(Keys.Directory directory) {
-        return directories.containsKey(directory.key()) || emptyDirectories.contains(directory.key());
+        return directories.containsKey(directory.key()) || spentKeys.contains(directory.key());
     }
 
     /** The highest that was ever added, or -1. */
@@ -62,13 +80,23 @@ final class ObjectIndex {
             garbage.add(table.sequence());
             return new StoredObject(Keys.shared(incarnation, table.sequence()), table);
         }
-        return objects.computeIfAbsent(table.sequence(), sequence -> {
-            StoredObject object = new StoredObject(Keys.shared(incarnation, sequence), table);
-            object.neededRuns = table.runs().size();
+        return file(table, objects, Keys.shared(incarnation, table.sequence()));
+    }
+
+    StoredObject addWindow(Table table) {
+        return file(table, windows, Keys.window(incarnation, table.sequence()));
+    }
+
+    private StoredObject file(Table table, Map<Long, StoredObject> ofItsKind, String key) {
+        StoredObject object = ofItsKind.computeIfAbsent(table.sequence(), sequence -> new StoredObject(key, table));
+        if (object.neededRuns == 0 || object.missing) {
+            object.missing = false;
             Extents.file(table, object, segments);
-            table.runs().forEach(run -> endedAtNs.remove(run.segment()));
-            return object;
-        });
+            if (!endedAtNs.isEmpty()) {
+                table.runs().forEach(run -> endedAtNs.remove(run.segment()));
+            }
+        }
+        return object;
     }
 
     void add(Keys.Directory directory) {
@@ -89,7 +117,7 @@ final class ObjectIndex {
         Extents extents = extents(segment);
         return Stream.concat(
                         Stream.of(new Watermark.Span(segment, 0, extents.tail())),
-                        extents.beyondTail().stream().map(run -> new Watermark.Span(segment, run.offset(), run.next())))
+                        extents.beyondTail().map(run -> new Watermark.Span(segment, run.offset(), run.next())))
                 .filter(span -> span.next() > 0);
     }
 
@@ -114,52 +142,83 @@ final class ObjectIndex {
         for (Keys.Directory directory : List.copyOf(directories.values())) {
             if (objects.subMap(directory.first(), true, directory.last(), true).isEmpty()) {
                 directories.remove(directory.key());
-                emptyDirectories.add(directory.key());
+                spentKeys.add(directory.key());
             }
         }
     }
 
-    /** Gives up runs that nobody will ever need from shared objects again. */
+    /** Gives up runs that nobody will ever need from here again. */
     void release(SegmentId segment, Predicate<Extent> unneeded) {
-        Extents extents = extents(segment);
-        extents.removeIf(unneeded, extent -> {
-            StoredObject object = extent.object();
-            if (--object.neededRuns == 0) {
-                objects.remove(object.sequence);
-                garbage.add(object.sequence);
-            }
-        });
-        dropIfEmpty(segment);
-    }
-
-    private void dropIfEmpty(SegmentId segment) {
-        if (extents(segment).all().isEmpty()) {
+        extents(segment).removeIf(unneeded, this::released);
+        if (extents(segment).isEmpty()) {
             segments.remove(segment);
             endedAtNs.remove(segment);
         }
     }
 
-    /** Forgets objects that the store no longer has. Those of open segments are lost, and still count for their tails. */
-    void forget(Collection<StoredObject> missing) {
-        if (missing.isEmpty()) {
+    /** Gives up the runs of shared objects, up to an offset, that a verified window holds too. */
+    void releaseMerged(SegmentId segment, long upTo) {
+        extents(segment)
+                .removeReplaced(
+                        (window, run) -> window.verified && !window.missing && run.next() <= upTo, this::released);
+    }
+
+    /**
+     * Forgets a segment's runs in objects that are {@link StoredObject#missing}. An open segment's stay unless a window
+     * holds them: they are lost, and still count for its tail.
+     */
+    void forgetMissing(SegmentId segment) {
+        if (endedAtNs.containsKey(segment)) {
+            release(segment, extent -> extent.object().missing);
+        } else {
+            extents(segment).removeReplaced((window, run) -> run.object().missing, this::released);
+        }
+    }
+
+    private void released(Extent extent) {
+        StoredObject object = extent.object();
+        if (--object.neededRuns > 0) {
             return;
         }
-        Set<StoredObject> gone = new HashSet<>(missing);
-        segments.forEach((segment, extents) -> {
-            if (!endedAtNs.containsKey(segment)) {
-                extents.all().forEach(extent -> gone.remove(extent.object()));
-            }
-        });
-        gone.forEach(object -> objects.remove(object.sequence, object));
-        segments.values().forEach(extents -> extents.removeIf(extent -> gone.contains(extent.object()), extent -> {}));
-        List.copyOf(segments.keySet()).forEach(this::dropIfEmpty);
+        (object.isWindow() ? windows : objects).remove(object.sequence);
+        if (object.missing) {
+            return;
+        }
+        if (object.isWindow()) {
+            spentKeys.add(object.key);
+        } else {
+            garbage.add(object.sequence);
+        }
+    }
+
+    /**
+     * Takes what a listing lacks as deleted by the incarnation's own service, and returns whether an object is newly
+     * {@link StoredObject#missing}. A later listing can undo that.
+     */
+    boolean noteUnlisted(Set<String> listed, long watermark) {
+        garbage.headSet(watermark).removeIf(sequence -> !listed.contains(Keys.shared(incarnation, sequence)));
+        spentKeys.retainAll(listed);
+        List<StoredObject> unlisted = Stream.concat(
+                        objects.headMap(watermark).values().stream(), windows.values().stream())
+                .filter(object -> !object.missing && !listed.contains(object.key))
+                .toList();
+        unlisted.forEach(object -> object.missing = true);
+        return !unlisted.isEmpty();
+    }
+
+    /** The bytes of the segments that have been ended for so long, and are not packed yet. */
+    long unpackedBytes(Loop loop, Duration endedFor) {
+        return endedAtNs.entrySet().stream()
+                .filter(ended -> loop.hasElapsed(ended.getValue(), endedFor))
+                .mapToLong(ended -> extents(ended.getKey()).bytes())
+                .sum();
     }
 
     /** Keys that may be deleted. */
     List<String> garbage(long watermark, int limit) {
         return Stream.concat(
                         garbage.headSet(watermark).stream().map(sequence -> Keys.shared(incarnation, sequence)),
-                        emptyDirectories.stream())
+                        spentKeys.stream())
                 .limit(limit)
                 .toList();
     }
@@ -170,7 +229,6 @@ final class ObjectIndex {
     }
 
     void deleted(List<String> keys) {
-        keys.forEach(
-                key -> Keys.parseSequence(key).ifPresentOrElse(garbage::remove, () -> emptyDirectories.remove(key)));
+        keys.forEach(key -> Keys.parseSequence(key).ifPresentOrElse(garbage::remove, () -> spentKeys.remove(key)));
     }
 }

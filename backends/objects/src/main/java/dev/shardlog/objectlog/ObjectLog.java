@@ -34,6 +34,9 @@ public final class ObjectLog {
     /** How often a service's {@link dev.shardlog.bucket.CheckedBucket} should try the store out. */
     public static final Duration TRIAL_PERIOD = Duration.ofSeconds(20);
 
+    /** The figure for the bytes that are due to be packed. */
+    static final String BACKLOG_FIGURE = "compaction_backlog_bytes";
+
     private static final Logger LOG = LoggerFactory.getLogger(ObjectLog.class);
     private static final Duration TICK = Duration.ofMillis(250);
     private static final String STALLED = "the object store to take an upload";
@@ -58,7 +61,7 @@ public final class ObjectLog {
         this.network = network;
         fences = new Fences(loop, bucket, registry);
         surveys = new BucketScans(context, fences);
-        BucketQueue reads = context.lane(PARALLEL_READS);
+        BucketQueue reads = new BucketQueue(loop, bucket, PARALLEL_READS, ObjectBackend.STORE_TIMEOUT.dividedBy(2));
         fetcher = new Fetcher(context, reads);
         losses = new LostObjects(context);
         intake = newIntake();
@@ -67,12 +70,15 @@ public final class ObjectLog {
         network.serve(
                 ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses)::read);
         network.serve(ProbeUploader.class, probe -> pulse());
-        new Cleaner(context, surveys, fetcher).start();
+        Cleaner cleaner = new Cleaner(context, surveys, fetcher);
+        cleaner.start();
+        new Standby(context, surveys).start();
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
             List<String> problems = bucket.isRefused() ? List.of() : losses.problems();
-            presence.report(new Condition(intake().isStalled() ? STALLED : "", Map.of(), problems));
+            presence.report(new Condition(
+                    intake().isStalled() ? STALLED : "", Map.of(BACKLOG_FIGURE, cleaner.backlogBytes()), problems));
         });
     }
 

@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param memoryBytes divided among queues, uploads, caches, reads, compaction and the catalog
  * @param objectBytes the size at which a shared object or a pack is full
  * @param directoryObjects how many objects' tables are stored together
- * @param packAfter how long an ended segment may stay in shared objects
+ * @param packAfter how long an ended segment may stay unpacked. Windows are written only under a longer retention
  * @param sweepEvery the pause between searches for objects that nobody knows of
  */
 public record ObjectTuning(
@@ -67,6 +67,16 @@ public record ObjectTuning(
     /** What each of the seven users of memory may hold. */
     long shareBytes() {
         return memoryBytes / 7;
+    }
+
+    /** The size at which a window is full. */
+    long windowBytes() {
+        return Math.min(shareBytes() * 3 / 2, 32L * objectBytes);
+    }
+
+    /** The size of each of a window's objects. */
+    int windowObjectBytes() {
+        return (int) Math.clamp(windowBytes() / 6, 1, 2L * objectBytes);
     }
 
     long flushGapNs(int liveServices) {

@@ -4,14 +4,13 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** A pack in the making: runs of one shard's ended segments, in order, each once. */
+/** A pack in the making: runs of one shard's ended segments, in order, each once. One thread at a time uses it. */
 final class PackDraft {
     /** A run to copy. */
     record Source(PackDraft draft, SegmentId segment, Extent extent, int bodyAt) {}
@@ -28,6 +27,7 @@ final class PackDraft {
     private int bodyBytes;
     private int tableBytes;
     private byte[] contents = new byte[0];
+    private String key = "";
     private int copied;
 
     PackDraft(int maxBytes) {
@@ -48,7 +48,7 @@ final class PackDraft {
 
     /** Takes as much of a segment as fits, from the first copy of each run that is {@code usable}. */
     void add(SegmentId segment, Extents extents, Predicate<Extent> usable) {
-        for (Extent extent : extents.all()) {
+        for (Extent extent : extents.inOrder()) {
             Table.Run last = runs.isEmpty() || !runs.getLast().segment().equals(segment) ? null : runs.getLast();
             if (isFull()) {
                 return;
@@ -56,24 +56,22 @@ final class PackDraft {
             if ((last != null && extent.offset() < last.next()) || !usable.test(extent)) {
                 continue;
             }
-            if (last != null && extent.offset() == last.next() && last.bytes() < RUN_BYTES) {
-                runs.set(
-                        runs.size() - 1,
-                        new Table.Run(segment, last.offset(), extent.next(), 0, last.bytes() + extent.bytes()));
-            } else {
-                runs.add(new Table.Run(segment, extent.offset(), extent.next(), 0, extent.bytes()));
-            }
+            Table.append(runs, new Table.Run(segment, extent.offset(), extent.next(), 0, extent.bytes()), RUN_BYTES);
             sources.add(new Source(this, segment, extent, bodyBytes));
             bodyBytes += extent.bytes();
         }
     }
 
-    /** Ends the adding, and returns the pack's key. */
-    String allocate(long nonce) {
+    /** Ends the adding. */
+    void allocate(long nonce) {
         Table table = new Table(nonce, runs);
         tableBytes = table.bytes();
         contents = table.allocateObject();
-        return Keys.pack(table);
+        key = Keys.pack(table);
+    }
+
+    String key() {
+        return key;
     }
 
     /** Copies a source's blocks from {@code at} in the array, or throws if they are damaged. */
@@ -93,11 +91,15 @@ final class PackDraft {
 
     /** Tells the catalog that every copy of the packed runs may go. */
     void releaseFrom(ObjectIndex catalog) {
-        Map<SegmentId, Set<Long>> packed = new TreeMap<>();
-        for (Source source : sources) {
-            packed.computeIfAbsent(source.segment(), id -> new HashSet<>())
-                    .add(source.extent().offset());
+        Map<SegmentId, NavigableMap<Long, Long>> packed = new TreeMap<>();
+        for (Table.Run run : runs) {
+            NavigableMap<Long, Long> ranges = packed.computeIfAbsent(run.segment(), id -> new TreeMap<>());
+            Map.Entry<Long, Long> last = ranges.lastEntry();
+            ranges.put(last != null && last.getValue() == run.offset() ? last.getKey() : run.offset(), run.next());
         }
-        packed.forEach((segment, offsets) -> catalog.release(segment, extent -> offsets.contains(extent.offset())));
+        packed.forEach((segment, ranges) -> catalog.release(segment, extent -> {
+            Map.Entry<Long, Long> range = ranges.floorEntry(extent.offset());
+            return range != null && extent.next() <= range.getValue();
+        }));
     }
 }

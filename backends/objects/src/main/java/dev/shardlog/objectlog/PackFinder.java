@@ -51,7 +51,7 @@ final class PackFinder {
     CompletableFuture<List<Extent>> findAll(ServiceMessages.ReadUploads read) {
         return store.listAll(Keys.packs(read.segment().shard()), Keys.packsUpTo(read.segment(), read.offset()))
                 .thenCompose(items -> Futures.all(candidates(items, read)
-                        .map(key -> fetchTable(key)
+                        .map(key -> Table.fetch(store, key, 0)
                                 .thenApply(table -> table.map(
                                                 found -> bySegment(key, found).get(read.segment()))
                                         .map(extents -> extents.covering(read.offset()))
@@ -88,19 +88,12 @@ final class PackFinder {
                         : completedFuture(Optional.empty());
             }
             String key = candidate.get();
-            return fetchTable(key).thenCompose(table -> {
+            return Table.fetch(store, key, 0).thenCompose(table -> {
                 Optional<Extent> range =
                         table.flatMap(found -> range(keep(read.segment().shard(), key, found), read));
                 return range.isPresent() ? completedFuture(range) : search(read, key);
             });
         });
-    }
-
-    private CompletableFuture<Optional<Table>> fetchTable(String key) {
-        return Table.fetchStart(store, key)
-                .thenCompose(start -> start.isEmpty()
-                        ? completedFuture(Optional.empty())
-                        : Table.fetchRest(store, key, 0, start.get()));
     }
 
     private static Map<SegmentId, Extents> bySegment(String key, Table table) {

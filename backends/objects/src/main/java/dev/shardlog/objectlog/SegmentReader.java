@@ -22,7 +22,34 @@ final class SegmentReader {
     private final Fetcher fetcher;
     private final PackFinder packs;
     private final LostObjects losses;
-    private long readingBytes;
+
+    private final Allowance bulk;
+    private final Allowance urgent;
+
+    /** Memory for one kind of read. As it fills, reads get smaller before any is refused. */
+    private static final class Allowance {
+        private final int expectedReads;
+        private long freeBytes;
+
+        Allowance(long bytes, int expectedReads) {
+            this.freeBytes = bytes;
+            this.expectedReads = expectedReads;
+        }
+
+        int grant(int wantedBytes) {
+            if (freeBytes <= 0) {
+                throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too many reads in progress");
+            }
+            int bytes =
+                    Math.clamp(wantedBytes, 1, Math.clamp(freeBytes / expectedReads, MIN_CHARGE_BYTES, MAX_READ_BYTES));
+            freeBytes -= Math.max(bytes, MIN_CHARGE_BYTES);
+            return bytes;
+        }
+
+        void takeBack(int grantedBytes) {
+            freeBytes += Math.max(grantedBytes, MIN_CHARGE_BYTES);
+        }
+    }
 
     SegmentReader(ServiceContext context, BucketScans surveys, Fetcher fetcher, PackFinder packs, LostObjects losses) {
         this.losses = losses;
@@ -30,6 +57,9 @@ final class SegmentReader {
         this.surveys = surveys;
         this.fetcher = fetcher;
         this.packs = packs;
+        this.bulk = new Allowance(context.tuning().shareBytes(), 32);
+        // A takeover asks for all its shards at once, and most of them have far less than it allows for.
+        this.urgent = new Allowance(4 * context.tuning().shareBytes(), 1024);
     }
 
     CompletableFuture<ServiceMessages.Blocks> read(ReadUploads asked) {
@@ -40,31 +70,22 @@ final class SegmentReader {
                     + asked.segment());
         }
         refuseIfDead(asked.segment());
-        // As memory fills, reads get smaller before any is refused.
-        long freeBytes = context.tuning().shareBytes() - readingBytes;
-        if (freeBytes <= 0) {
-            throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too many reads in progress");
-        }
-        int allowed = Math.clamp(freeBytes / 32, MIN_CHARGE_BYTES, MAX_READ_BYTES);
-        ReadUploads read = new ReadUploads(
-                asked.incarnation(),
-                asked.segment(),
-                asked.offset(),
-                asked.limit(),
-                Math.clamp(asked.maxBytes(), 1, allowed));
-        int charge = Math.max(read.maxBytes(), MIN_CHARGE_BYTES);
-        readingBytes += charge;
-        return search(read).handle((blocks, error) -> {
-            readingBytes -= charge;
-            refuseIfDead(read.segment());
-            if (error != null) {
-                ReadUploads firstBlock =
-                        new ReadUploads(read.incarnation(), read.segment(), read.offset(), read.limit(), 1);
-                losses.note(read.segment(), () -> search(firstBlock));
-                throw Failure.of(error);
-            }
-            return new ServiceMessages.Blocks(Block.join(select(read, blocks)));
-        });
+        Allowance memory = asked.urgent() ? urgent : bulk;
+        ReadUploads read = asked.withMaxBytes(memory.grant(asked.maxBytes()));
+        return search(read)
+                .thenCompose(blocks -> context.copy(
+                        blocks.stream().mapToLong(Block::size).sum(), () -> Block.join(select(read, blocks))))
+                .handle((joined, error) -> {
+                    memory.takeBack(read.maxBytes());
+                    refuseIfDead(read.segment());
+                    if (error != null) {
+                        if (Failure.of(error).kind() != Failure.Kind.OVERLOADED) {
+                            losses.note(read.segment(), () -> search(read.withMaxBytes(1)));
+                        }
+                        throw Failure.of(error);
+                    }
+                    return new ServiceMessages.Blocks(joined);
+                });
     }
 
     private void refuseIfDead(SegmentId segment) {

@@ -36,9 +36,14 @@ final class ServiceMessages {
         static final Tail DEAD = new Tail(-1);
     }
 
+    /** @param urgent whether a takeover, and so the shard's writes, wait for it */
     @WireName("objects.read-uploads")
-    record ReadUploads(long incarnation, SegmentId segment, long offset, long limit, int maxBytes)
-            implements Request<Blocks> {}
+    record ReadUploads(long incarnation, SegmentId segment, long offset, long limit, int maxBytes, boolean urgent)
+            implements Request<Blocks> {
+        ReadUploads withMaxBytes(int bytes) {
+            return new ReadUploads(incarnation, segment, offset, limit, bytes, urgent);
+        }
+    }
 
     record Blocks(byte[] joined) {}
 

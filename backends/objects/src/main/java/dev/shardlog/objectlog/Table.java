@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The start of a shared object or a pack. The runs' blocks follow it, in the table's order.
+ * The start of a shared object, a window or a pack. The runs' blocks follow it, in the table's order.
  *
  * <pre>
  * 0       4         8       12         20
@@ -48,6 +48,19 @@ record Table(long sequence, List<Run> runs) {
     record Run(SegmentId segment, long offset, long next, long confirmed, int bytes, boolean firstSend) {
         Run(SegmentId segment, long offset, long next, long confirmed, int bytes) {
             this(segment, offset, next, confirmed, bytes, false);
+        }
+    }
+
+    /** Adds a run to a table in the making. It lengthens the last if it follows that, and that has under {@code joinBytes}. */
+    static void append(List<Run> runs, Run run, int joinBytes) {
+        Run last = runs.isEmpty() ? null : runs.getLast();
+        if (last != null
+                && last.segment().equals(run.segment())
+                && last.next() == run.offset()
+                && last.bytes() < joinBytes) {
+            runs.set(runs.size() - 1, new Run(run.segment(), last.offset(), run.next(), 0, last.bytes() + run.bytes()));
+        } else {
+            runs.add(run);
         }
     }
 
@@ -147,6 +160,14 @@ record Table(long sequence, List<Run> runs) {
             tables.add(parse(array, at));
         }
         return tables;
+    }
+
+    /** The table of a stored object, or empty if it is gone. */
+    static CompletableFuture<Optional<Table>> fetch(BucketQueue store, String key, long sequence) {
+        return fetchStart(store, key)
+                .thenCompose(start -> start.isEmpty()
+                        ? completedFuture(Optional.empty())
+                        : fetchRest(store, key, sequence, start.get()));
     }
 
     /** The first bytes of a stored object, or empty if it is gone. */

@@ -31,11 +31,15 @@ final class UploadIntake implements Uploader.Listener {
 
     private static final int MIN_RUNS_PER_SEGMENT = 256;
 
+    /** An open segment keeps its windows from being packed. So many of their objects are listed in two pages. */
+    private static final int MAX_WINDOW_OBJECTS = 1500;
+
     private final long incarnation;
     private final long maxRuns;
     private final Loop loop;
     private final Registry registry;
     private final Uploader uploader;
+    private final WindowWriter windows;
     private final Runnable onFenced;
     private final Map<SegmentId, UploadingSegment> segments = new LinkedHashMap<>();
     private final Trigger answering;
@@ -49,6 +53,7 @@ final class UploadIntake implements Uploader.Listener {
         this.registry = context.registry();
         this.onFenced = onFenced;
         this.uploader = new Uploader(context, catalog, fetcher, fences, this);
+        this.windows = new WindowWriter(context, catalog, fetcher, this::merged);
         this.answering = new Trigger(loop, Duration.ofMillis(1), this::answer);
     }
 
@@ -100,6 +105,7 @@ final class UploadIntake implements Uploader.Listener {
     void tidy() {
         segments.values().removeIf(this::sealIfOver);
         uploader.tick();
+        windows.closeIfDue();
         answer();
     }
 
@@ -110,6 +116,14 @@ final class UploadIntake implements Uploader.Listener {
             part.segment().stored(part.offset(), part.next());
         }
         answer();
+        parts.forEach(windows::add);
+    }
+
+    private void merged(SegmentId id, int runsBefore, int runsAfter, long window) {
+        UploadingSegment segment = segments.get(id);
+        if (segment != null) {
+            segment.merged(runsBefore, runsAfter, window);
+        }
     }
 
     @Override
@@ -123,6 +137,7 @@ final class UploadIntake implements Uploader.Listener {
         segments.values().forEach(UploadingSegment::seal);
         waiting.forEach(append -> append.answer.completeExceptionally(over()));
         waiting.clear();
+        windows.close();
     }
 
     private UploadingSegment segment(SegmentId id) {
@@ -145,7 +160,8 @@ final class UploadIntake implements Uploader.Listener {
     }
 
     private boolean isCrowded(UploadingSegment segment) {
-        return segment.runs() > MIN_RUNS_PER_SEGMENT && (long) segment.runs() * segments.size() > maxRuns;
+        return (segment.runs() > MIN_RUNS_PER_SEGMENT && (long) segment.runs() * segments.size() > maxRuns)
+                || windows.nextNumber() - segment.firstWindow() > MAX_WINDOW_OBJECTS;
     }
 
     private void answer() {

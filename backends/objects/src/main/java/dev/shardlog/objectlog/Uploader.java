@@ -246,7 +246,10 @@ final class Uploader {
         CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts)
                 .thenCompose(done -> {
                     storeAnswered();
-                    fetcher.remember(stored(table), object);
+                    StoredObject stored = stored(table);
+                    if (!context.writesWindows()) {
+                        fetcher.remember(stored, object);
+                    }
                     directories.add(table);
                     if (nextSequence - table.sequence() > Watermark.STRAGGLERS) {
                         throw Failure.retryable("an upload took so long that a scan may not look for it");

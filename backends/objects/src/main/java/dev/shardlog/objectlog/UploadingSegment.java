@@ -16,6 +16,7 @@ final class UploadingSegment {
     private long sent;
     private long confirmed;
     private int runs;
+    private long firstWindow = Long.MAX_VALUE;
     private boolean sealed;
 
     UploadingSegment(SegmentId id) {
@@ -37,6 +38,16 @@ final class UploadingSegment {
 
     int runs() {
         return runs;
+    }
+
+    /** The number of the first window object with a run of it, or {@link Long#MAX_VALUE}. */
+    long firstWindow() {
+        return firstWindow;
+    }
+
+    void merged(int runsBefore, int runsAfter, long window) {
+        runs += runsAfter - runsBefore;
+        firstWindow = Math.min(firstWindow, window);
     }
 
     boolean sealed() {

@@ -4,13 +4,14 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Where a search for one incarnation's unlisted objects starts. The metadata holds it, since a listing may show an old
- * one. Three rules let a sealer find every tail, whatever listings leave out:
+ * one. Four rules let a sealer find every tail, whatever listings leave out:
  *
  * <ol>
  *   <li>An upload starts only within {@link #STRIDE} of an object that is stored, so no gap is wider than that, unless
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  *   <li>Cleanup deletes objects only below the watermark, so its gaps all lie there.
  *   <li>The watermark says what open segments have in objects that lie more than {@link #STRAGGLERS} below it. That can
  *       be known, since an upload that so many others have overtaken confirms nothing.
+ *   <li>A shared object gives way to a window only when the watermark says what open segments have in it.
  * </ol>
  *
  * <pre>
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * | shard | epoch | number | offset | next |
  * </pre>
  *
- * @param spans about one for each open segment. A sealer that finds less waits
+ * @param spans about one for each open segment, in order. A sealer that does not find where they end waits
  */
 record Watermark(long sequence, List<Span> spans) {
     static final int STRIDE = 32;
@@ -37,6 +39,8 @@ record Watermark(long sequence, List<Span> spans) {
     private static final byte VERSION = 1;
     private static final int FIXED_BYTES = 9;
     private static final int SPAN_BYTES = 28;
+    private static final Comparator<Span> ORDER =
+            Comparator.comparing(Span::segment).thenComparingLong(Span::offset);
 
     /** Blocks that are known to have been stored, from {@code offset} up to {@code next}. */
     record Span(SegmentId segment, long offset, long next) {}
@@ -44,8 +48,7 @@ record Watermark(long sequence, List<Span> spans) {
     /** The same blocks in the fewest spans, in order. */
     static List<Span> merge(Stream<Span> spans) {
         List<Span> merged = new ArrayList<>();
-        for (Span span : spans.sorted(Comparator.comparing(Span::segment).thenComparingLong(Span::offset))
-                .toList()) {
+        for (Span span : spans.sorted(ORDER).toList()) {
             Span last = merged.isEmpty() ? null : merged.getLast();
             if (last != null && last.segment().equals(span.segment()) && span.offset() <= last.next()) {
                 merged.set(
@@ -64,9 +67,14 @@ record Watermark(long sequence, List<Span> spans) {
 
     /** The end of the prefix that has no gap, in the spans of a segment that are here or have been found. */
     long tail(SegmentId segment, Stream<Span> found) {
-        List<Span> all =
-                merge(Stream.concat(spans.stream().filter(span -> span.segment().equals(segment)), found));
+        List<Span> all = merge(Stream.concat(spansOf(segment), found));
         return all.isEmpty() || all.getFirst().offset() > 0 ? 0 : all.getFirst().next();
+    }
+
+    private Stream<Span> spansOf(SegmentId segment) {
+        int first = -1 - Collections.binarySearch(spans, new Span(segment, -1, 0), ORDER);
+        return spans.subList(first, spans.size()).stream()
+                .takeWhile(span -> span.segment().equals(segment));
     }
 
     byte[] encode() {

@@ -5,6 +5,8 @@ import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Watermark.Span;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -15,6 +17,9 @@ final class WatermarkRecord {
     private final ObjectIndex catalog;
     private byte[] note = new byte[0];
     private Watermark decoded = Watermark.decode(note);
+
+    private byte[] watchedNote = note;
+    private long changedAtNs;
 
     WatermarkRecord(Registry registry, ObjectIndex catalog) {
         this.registry = registry;
@@ -29,6 +34,16 @@ final class WatermarkRecord {
             note = now;
         }
         return decoded;
+    }
+
+    /** Whether a call of this method has seen it change in so long. */
+    boolean hasChangedWithin(Loop loop, Duration period) {
+        byte[] now = registry.note(catalog.incarnation());
+        if (!Arrays.equals(now, watchedNote)) {
+            watchedNote = now;
+            changedAtNs = loop.nowNs();
+        }
+        return now.length > 0 && !loop.hasElapsed(changedAtNs, period);
     }
 
     /** The catalog must have every confirmed object from where {@link #get} searches to where the new one will. */

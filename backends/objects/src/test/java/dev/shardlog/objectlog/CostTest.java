@@ -230,17 +230,7 @@ class CostTest {
     void aSegmentInVeryManyObjectsAsksToEnd() {
         Scene scene = new Scene(1, Tunings.SMALL);
         SegmentId id = new SegmentId(0, 1, 0);
-        Loglet.Appender appender = scene.writer
-                .loglet(id, scene.writer.place(0).orElseThrow())
-                .open(new Loglet.Listener() {
-                    @Override
-                    public void durable(long tail) {}
-
-                    @Override
-                    public void broken(Failure cause) {
-                        throw new AssertionError(cause);
-                    }
-                });
+        Loglet.Appender appender = scene.openBare(0);
         int objects = 0;
         while (!appender.isFull() && objects < 5000) {
             appender.append(Block.of(id, objects++, 1, new byte[1]));

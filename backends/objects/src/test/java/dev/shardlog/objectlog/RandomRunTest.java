@@ -71,6 +71,9 @@ class RandomRunTest {
             spoiler = new Spoiler(scene);
             spoilEvery = random.nextBoolean() ? 15 : 300;
             lagListings();
+            if (seed % 3 != 0) {
+                scene.withLongRetention();
+            }
         }
 
         long run() {

@@ -9,6 +9,8 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Presence;
 import dev.shardlog.testkit.FakeRegistry;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Call;
@@ -54,6 +56,12 @@ final class Scene {
         other = services.connect(otherNode, registry.view(otherNode));
     }
 
+    /** Makes the services write windows, as they do by default. */
+    Scene withLongRetention() {
+        registry.setRetention(Duration.ofDays(2));
+        return this;
+    }
+
     static boolean isUpload(Call call) {
         return call.verb() == Verb.PUT && call.key().contains("/o-");
     }
@@ -73,6 +81,20 @@ final class Scene {
         placements.put(id, placement);
         registry.link(id, placement);
         return new TestAppender(id, writer.loglet(id, placement));
+    }
+
+    /** An appender to the first segment of a shard, which must not break. */
+    Loglet.Appender openBare(int shard) {
+        return writer.loglet(new SegmentId(shard, 1, 0), writer.place(shard).orElseThrow())
+                .open(new Loglet.Listener() {
+                    @Override
+                    public void durable(long tail) {}
+
+                    @Override
+                    public void broken(Failure cause) {
+                        throw new AssertionError(cause);
+                    }
+                });
     }
 
     /** Stores one block of each appender in each of so many objects. */
@@ -137,6 +159,22 @@ final class Scene {
         return bucket.keys(Keys.LOG).stream()
                 .filter(key -> Keys.parseSequence(key).isPresent())
                 .toList();
+    }
+
+    List<String> windows() {
+        return bucket.keys(Keys.LOG).stream()
+                .filter(key -> Keys.parseWindow(key).isPresent())
+                .toList();
+    }
+
+    Table table(String key) {
+        return Table.parse(requireNonNull(bucket.objects().get(key)), 0);
+    }
+
+    /** For running one part of a service by itself. */
+    ServiceContext contextOnOtherNode() {
+        Presence nobody = new FakeRegistry(world).join(otherNode, "zone");
+        return new ServiceContext(otherNode, bucket.view(otherNode), registry.view(otherNode), nobody, Tunings.SMALL);
     }
 
     boolean isClean() {

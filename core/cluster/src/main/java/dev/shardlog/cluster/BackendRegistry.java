@@ -5,10 +5,12 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.Registry.Linked;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -58,6 +60,11 @@ public final class BackendRegistry implements Registry {
     @Override
     public double rank(int shard) {
         return lineup.rank(shard, metadata.state().shards());
+    }
+
+    @Override
+    public Duration retention() {
+        return Duration.ofMillis(metadata.state().settings().retentionMillis());
     }
 
     @Override

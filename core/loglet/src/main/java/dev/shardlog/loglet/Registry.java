@@ -2,6 +2,7 @@ package dev.shardlog.loglet;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -54,6 +55,9 @@ public interface Registry {
     double rank(int shard);
 
     Fate fate(SegmentId segment);
+
+    /** How long an ended segment lives even if no reader needs it. A hint for how to store it, and no promise. */
+    Duration retention();
 
     /** Names some offsets of a segment in an operator's terms: by shard and positions, if they are known. */
     default String describe(SegmentId segment, long from, long to) {

@@ -46,8 +46,15 @@ public final class FakeRegistry {
     private final List<View> views = new ArrayList<>();
     private Snapshot latest = new Snapshot(0, List.of(), new TreeMap<>(), Map.of());
 
+    private Duration retention = Duration.ZERO;
+
     public FakeRegistry(World world) {
         this.world = world;
+    }
+
+    /** Changes what every view says at once. Nothing is trimmed by it. */
+    public void setRetention(Duration retention) {
+        this.retention = retention;
     }
 
     /** A node's own view. */
@@ -200,6 +207,11 @@ public final class FakeRegistry {
                     .filter(segment -> segment.id().shard() == shard)
                     .filter(segment -> !(segment.fate() instanceof Fate.Dead))
                     .toList();
+        }
+
+        @Override
+        public Duration retention() {
+            return retention;
         }
 
         @Override

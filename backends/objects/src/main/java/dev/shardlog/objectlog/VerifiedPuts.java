@@ -1,0 +1,54 @@
+package dev.shardlog.objectlog;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.bucket.Bucket;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Worker;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Stores objects that replace others. The old ones may go only once any reader would find the new one, and it is sound. */
+final class VerifiedPuts {
+    private static final Duration LISTING_PAUSE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Bucket store;
+    private final Worker worker;
+
+    VerifiedPuts(Loop loop, Bucket store, Worker worker) {
+        this.loop = loop;
+        this.store = store;
+        this.worker = worker;
+    }
+
+    /** Gives whether the object is listed, and has been read back whole. One that reads back wrong is deleted. */
+    CompletableFuture<Boolean> put(String key, byte[] contents) {
+        return store.put(key, contents)
+                .thenCompose(done -> awaitListing(key).thenCombine(readsBack(key, contents), (listed, sound) -> sound))
+                .thenCompose(sound -> sound
+                        ? completedFuture(true)
+                        : store.delete(List.of(key)).thenApply(done -> false));
+    }
+
+    private CompletableFuture<Boolean> readsBack(String key, byte[] contents) {
+        return store.get(key)
+                .thenCompose(stored -> worker.run(() -> stored.isPresent() && Arrays.equals(stored.get(), contents)));
+    }
+
+    private CompletableFuture<Done> awaitListing(String key) {
+        return store.isListed(key)
+                .thenCompose(listed -> listed
+                        ? Done.now()
+                        : loop.sleep(LISTING_PAUSE)
+                                .thenCompose(done -> store.get(key, 0, 1))
+                                .thenCompose(start -> start.isEmpty()
+                                        ? failedFuture(Failure.unknown(key + " has gone"))
+                                        : awaitListing(key)));
+    }
+}

@@ -1,0 +1,158 @@
+package dev.shardlog.objectlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.testkit.SimBucket;
+import dev.shardlog.testkit.SimBucket.Verb;
+import dev.shardlog.testkit.TestAppender;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shared objects give way to windows while their segments are open. Shards 0 and 2 are on {@code log-0}. */
+class WindowTest {
+    private final Scene scene = new Scene(2, Tunings.SMALL).withLongRetention();
+    private final SimBucket bucket = scene.bucket;
+    private final TestAppender appender = scene.open(0);
+    private final TestAppender neighbour = scene.open(2);
+
+    private void writeAndMerge(int objects) {
+        scene.write(objects, appender, neighbour);
+        scene.until("only windows are left", () -> scene.shared().isEmpty());
+    }
+
+    @Test
+    void anOpenSegmentIsSealedAndReadFromWindowsAlone() {
+        writeAndMerge(40);
+        assertThat(scene.windows()).hasSizeBetween(1, 4);
+        scene.services.losePowerAndRestart();
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(40);
+        assertThat(scene.requestsFor(Verb.GET, () -> scene.assertHolds(appender, 40)))
+                .isLessThanOrEqualTo(4);
+
+        List.of(appender, neighbour).forEach(scene::end);
+        scene.until("compaction", () -> bucket.keys(Keys.LOG).isEmpty());
+        scene.assertHolds(appender, 40);
+        scene.assertHolds(neighbour, 40);
+    }
+
+    @Test
+    void aShortRetentionWritesNone() {
+        scene.registry.setRetention(Tunings.SMALL.packAfter());
+        scene.write(40, appender);
+        scene.pass(30_000);
+        assertThat(scene.windows()).isEmpty();
+    }
+
+    @Test
+    void sharedObjectsStayUntilTheWatermarkNamesTheirRuns() {
+        scene.write(3, appender);
+        scene.until("a window", () -> !scene.windows().isEmpty());
+        ServiceContext context = scene.contextOnOtherNode();
+        BucketScan scan = new BucketScan(
+                context,
+                context.lane(1),
+                new Fences(context.loop(), context.bucket(), context.registry()),
+                scene.holder(appender).incarnation());
+        scene.shared().forEach(key -> scan.catalog().add(scene.table(key)));
+        scan.catalog().addWindow(scene.table(scene.windows().getFirst())).verified = true;
+
+        scene.world.await(scan.releaseMerged());
+        assertThat(scan.catalog().garbage(Long.MAX_VALUE, 10)).isEmpty();
+        scene.world.await(scan.watermark().updateSpans());
+        scene.world.await(scan.releaseMerged());
+        assertThat(scan.catalog().garbage(Long.MAX_VALUE, 10)).isEqualTo(scene.shared());
+    }
+
+    @Test
+    void aSealerThatSeesNoWindowWaitsForIt() {
+        writeAndMerge(10);
+        Map<String, byte[]> whole = Map.copyOf(bucket.objects());
+        scene.windows().forEach(bucket::lose);
+        scene.services.losePowerAndRestart();
+        scene.pass(100);
+        assertThatThrownBy(() -> scene.world.await(scene.loglet(appender).findTail()))
+                .hasMessageContaining("was stored up to 10");
+        bucket.objects().putAll(whole);
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(10);
+    }
+
+    @Test
+    void aLostOldWindowCostsOnlyItsOwnBlocks() {
+        writeAndMerge(10);
+        List<String> first = scene.windows();
+        writeAndMerge(5);
+        first.forEach(bucket::lose);
+        scene.services.losePowerAndRestart();
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(15);
+        scene.world.await(scene.verify(appender, 10, 15, 1000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWindowThatIsRefusedOrReadsBackWrongReplacesNothing(boolean refused) {
+        Predicate<SimBucket.Call> putsWindow =
+                call -> call.verb() == Verb.PUT && call.key().contains("/w-");
+        SimBucket.Rule rule = refused ? bucket.refuse(putsWindow) : bucket.holdReplies(putsWindow);
+        scene.write(3, appender);
+        scene.until("the window is put", () -> rule.hits() > 0);
+        if (!refused) {
+            bucket.damage(scene.windows().getFirst(), 100);
+            rule.lift();
+        }
+        scene.pass(30_000);
+        assertThat(scene.windows()).isEmpty();
+        assertThat(scene.shared()).hasSize(3);
+        scene.services.restart("log-0");
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
+    void aWindowReplacesNothingBeforeItIsListed() {
+        bucket.setListingLag(Duration.ofSeconds(25), Duration.ofSeconds(25));
+        scene.write(3, appender);
+        scene.pass(25_000);
+        assertThat(scene.windows()).hasSize(1);
+        assertThat(scene.shared()).hasSize(3);
+        scene.until("only the window is left", () -> scene.shared().isEmpty());
+    }
+
+    @Test
+    void aStandbyLoadsOnlyTheLastSecondsWhenItInherits() {
+        for (int window = 0; window < 100; window++) {
+            scene.write(1, appender);
+            scene.pass(1500);
+        }
+        scene.pass(2500);
+        assertThat(scene.windows()).hasSize(100);
+        scene.services.kill("log-0");
+        SimBucket.Rule unread =
+                bucket.refuse(call -> call.verb() == Verb.GET && call.key().contains("/w-"));
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(100);
+        assertThat(unread.hits()).isZero();
+    }
+
+    @Test
+    void aSegmentInVeryManyWindowsAsksToEnd() {
+        Loglet.Appender watched = scene.openBare(4);
+        SegmentId id = new SegmentId(4, 1, 0);
+        watched.append(Block.of(id, 0, 1, new byte[1]));
+        scene.write(1400, 8 << 10, List.of(appender));
+        watched.append(Block.of(id, 1, 1, new byte[1]));
+        scene.pass(2000);
+        assertThat(watched.isFull()).isFalse();
+        scene.write(200, 8 << 10, List.of(appender));
+        scene.pass(2000);
+        watched.append(Block.of(id, 2, 1, new byte[1]));
+        scene.pass(100);
+        assertThat(watched.isFull()).isTrue();
+    }
+}
