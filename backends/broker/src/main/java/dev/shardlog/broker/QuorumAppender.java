@@ -58,6 +58,12 @@ final class QuorumAppender implements Loglet.Appender {
         return median(answeredNs(links[0]), answeredNs(links[1]), answeredNs(links[2]));
     }
 
+    /** A broker answers in turn, so as long as it answers at all, a long wait is a long queue. */
+    @Override
+    public boolean isQueued() {
+        return true;
+    }
+
     private static long answeredNs(@Nullable BrokerLink link) {
         return link == null ? Long.MIN_VALUE : link.answeredNs();
     }

@@ -28,4 +28,9 @@ public record BackendSpec(
     BackendSpec with(boolean nowExcluded, @Nullable Drain nowDrain) {
         return new BackendSpec(name, servedBy, nowExcluded, nowDrain);
     }
+
+    /** How many of its servers a writer must reach to append. */
+    public int quorum() {
+        return servedBy == Role.BROKER ? 2 : 1;
+    }
 }

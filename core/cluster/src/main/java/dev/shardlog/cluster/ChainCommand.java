@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.WireName;
@@ -22,6 +23,17 @@ public sealed interface ChainCommand extends Command {
                         : shard.with(linked);
             }));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
+        }
+    }
+
+    /** A new owner names the segments that it will link when its seals are answered, so as not to wait for both in turn. */
+    @WireName("Announce")
+    record Announce(List<Segment> segments) implements ChainCommand {
+        @Override
+        public void applyTo(Draft draft) {
+            segments.stream()
+                    .filter(segment -> !Roster.wroteToDeparted(draft, segment.placement()))
+                    .forEach(segment -> draft.changeChain(segment.id().shard(), chain -> chain.announce(segment)));
         }
     }
 

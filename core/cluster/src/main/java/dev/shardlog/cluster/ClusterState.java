@@ -118,14 +118,14 @@ public record ClusterState(
     public boolean isInUse(String backend) {
         return isDesired(backend)
                 || shards.stream()
-                        .flatMap(shard -> shard.chain().segments().stream())
+                        .flatMap(shard -> shard.chain().kept())
                         .anyMatch(segment -> segment.backend().equals(backend));
     }
 
     /** The segments, open or ended, that have a server among their holders. */
     public Stream<Segment> segmentsOn(String server) {
         return shards.stream()
-                .flatMap(shard -> shard.chain().segments().stream())
+                .flatMap(shard -> shard.chain().kept())
                 .filter(segment -> segment.placement().names(server));
     }
 

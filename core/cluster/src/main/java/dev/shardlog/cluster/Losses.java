@@ -19,10 +19,11 @@ public final class Losses {
 
     /** Whether two brokers are lost that may have confirmed a write of the shard's open segment between them. */
     public static boolean isTailInDoubt(ClusterState state, int shard) {
-        return writtenTo(state.shard(shard).chain().open()).stream()
-                        .filter(lostBrokers(state)::contains)
-                        .count()
-                > 1;
+        return state.shard(shard).chain().unended().stream()
+                .anyMatch(segment -> writtenTo(segment).stream()
+                                .filter(lostBrokers(state)::contains)
+                                .count()
+                        > 1);
     }
 
     /** One sentence for each stretch of a shard's log. */

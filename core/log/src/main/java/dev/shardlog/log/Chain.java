@@ -7,8 +7,10 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +20,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch rises with each new owner; only segments of this epoch can be linked
  * @param copies the number of the only copy that may still replace a segment
+ * @param announced the segment that a takeover means to link next, with 0 for its start. If it holds its first block, which
+ *     names its start, it may hold released writes too, and the next link must add it
  */
-public record Chain(int epoch, int copies, List<Segment> segments) {
+public record Chain(
+        int epoch,
+        int copies,
+        List<Segment> segments,
+        @Nullable Segment announced) {
     public static final Chain EMPTY = new Chain(0, 0, List.of());
 
     /** No owner has this epoch, so copies can number themselves in it. */
     private static final int COPY_EPOCH = 0;
+
+    public Chain(int epoch, int copies, List<Segment> segments) {
+        this(epoch, copies, segments, null);
+    }
 
     public static SegmentId copyId(int shard, int number) {
         return new SegmentId(shard, COPY_EPOCH, number);
@@ -48,6 +60,16 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
         return segments.isEmpty() ? null : segments.getLast();
     }
 
+    /** Every segment that a backend has to keep. */
+    public Stream<Segment> kept() {
+        return Stream.concat(segments.stream(), Stream.ofNullable(announced));
+    }
+
+    /** The segments that a takeover has to seal. */
+    public List<Segment> unended() {
+        return Stream.of(open(), announced).filter(Objects::nonNull).toList();
+    }
+
     public @Nullable Segment find(SegmentId id) {
         int index = indexOf(id);
         return index < 0 ? null : segments.get(index);
@@ -68,13 +90,16 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
         if (stored != null) {
             return stored.fate();
         }
+        if (isAnnounced(id)) {
+            return new Fate.Open();
+        }
         boolean mayBeLinked = id.epoch() == COPY_EPOCH ? id.number() >= copies : id.epoch() >= epoch && follows(id);
         return mayBeLinked ? new Fate.Open() : new Fate.Dead();
     }
 
     /** Gives up the copy in progress, if there is one, so that the next number can be used. */
     public Chain nextCopy() {
-        return new Chain(epoch, Math.addExact(copies, 1), segments);
+        return new Chain(epoch, Math.addExact(copies, 1), segments, announced);
     }
 
     /** Lets the copy in progress take the place of an ended segment. */
@@ -87,18 +112,33 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
     }
 
     public Chain nextEpoch() {
-        return new Chain(Math.addExact(epoch, 1), copies, segments);
+        return new Chain(Math.addExact(epoch, 1), copies, segments, announced);
     }
 
+    /** Announces an owner's first segment, unless it has linked one, or an earlier owner's announcement stands. */
+    public Chain announce(Segment next) {
+        return announced == null && open() != null && next.id().epoch() == epoch && follows(next.id())
+                ? new Chain(epoch, copies, segments, next)
+                : this;
+    }
+
+    /** Any link settles the announcement: its owner has either adopted that segment, or made sure that it holds no writes. */
     public Chain link(Link link) {
+        Link adopted = link.adopted();
+        Chain base = adopted == null ? this : isAnnounced(adopted.next().id()) ? extend(adopted) : null;
+        Chain linked = base == null || link.next().id().epoch() != epoch ? null : base.extend(link);
+        return linked == null ? this : linked;
+    }
+
+    private @Nullable Chain extend(Link link) {
         Segment last = open();
         Segment next = link.next();
         boolean fits = last == null
                 ? link.last() == null && next.start() == 0
                 : last.id().equals(link.last())
                         && next.start() == last.positionAfter(link.end().length());
-        if (!fits || next.id().epoch() != epoch || !follows(next.id())) {
-            return this;
+        if (!fits || !follows(next.id())) {
+            return null;
         }
         List<Segment> longer = new ArrayList<>(segments);
         if (last != null) {
@@ -106,6 +146,10 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
         }
         longer.add(last == null ? next : next.sharingPlaceWith(last));
         return new Chain(epoch, copies, List.copyOf(longer));
+    }
+
+    private boolean isAnnounced(SegmentId id) {
+        return announced != null && announced.id().equals(id);
     }
 
     /** Records that the open segment's checkpoint is durable. */
@@ -133,7 +177,9 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
         int passed = countWhile(segment ->
                 segment.id().compareTo(keep) < 0 && segment.endPosition().orElse(Long.MAX_VALUE) <= needed);
         int dropped = Math.min(passed, newestCheckpoint);
-        return dropped <= 0 ? this : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())));
+        return dropped <= 0
+                ? this
+                : new Chain(epoch, copies, List.copyOf(segments.subList(dropped, segments.size())), announced);
     }
 
     /**
@@ -172,7 +218,7 @@ public record Chain(int epoch, int copies, List<Segment> segments) {
     private Chain with(Segment changed) {
         List<Segment> copy = new ArrayList<>(segments);
         copy.set(indexOf(changed.id()), changed);
-        return new Chain(epoch, copies, List.copyOf(copy));
+        return new Chain(epoch, copies, List.copyOf(copy), announced);
     }
 
     private int indexOf(SegmentId id) {

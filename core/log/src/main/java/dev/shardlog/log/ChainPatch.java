@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 public record ChainPatch(int dropped, Chain changed) {
     /** A chain with only some of its segments. */
     public static Chain part(Chain chain, List<Segment> segments) {
-        return new Chain(chain.epoch(), chain.copies(), segments);
+        return new Chain(chain.epoch(), chain.copies(), segments, chain.announced());
     }
 
     @SuppressWarnings("ReferenceEquality") // Chains share their segments, and comparing a long one must be quick.
@@ -50,9 +51,11 @@ public record ChainPatch(int dropped, Chain changed) {
         return new ChainPatch(dropped, part(after, changed));
     }
 
-    /** Whether the epoch and the number of the copy stay as they are. */
+    /** Whether the epoch, the number of the copy and the announcement stay as they are. */
     public boolean keepsCountersOf(Chain before) {
-        return changed.epoch() == before.epoch() && changed.copies() == before.copies();
+        return changed.epoch() == before.epoch()
+                && changed.copies() == before.copies()
+                && Objects.equals(changed.announced(), before.announced());
     }
 
     public boolean keepsSegments() {

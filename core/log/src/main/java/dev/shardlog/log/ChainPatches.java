@@ -1,12 +1,16 @@
 package dev.shardlog.log;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes to several shards' chains. A switch links every shard and every node reads the result, so they are stored
@@ -22,7 +26,12 @@ public record ChainPatches(List<OfShard> patches) {
     /** The change to one shard's chain. */
     public record OfShard(int shard, ChainPatch patch) {}
 
-    record Packed(List<Destination> places, byte[] rows) {}
+    record Packed(
+            List<Destination> places,
+            byte[] rows,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Segment> announced) {}
 
     @JsonValue
     Packed pack() {
@@ -38,17 +47,29 @@ public record ChainPatches(List<OfShard> patches) {
             out.putInt(changed.segments().size());
             PackedChain.write(changed.segments(), places, out);
         }
-        return new Packed(List.copyOf(places.keySet()), out.array());
+        List<Segment> announced = patches.stream()
+                .map(each -> each.patch().changed().announced())
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return new Packed(List.copyOf(places.keySet()), out.array(), announced.isEmpty() ? null : announced);
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static ChainPatches unpack(Packed packed) {
         List<OfShard> patches = new ArrayList<>();
+        Map<Integer, Segment> announced = new HashMap<>();
+        if (packed.announced() != null) {
+            packed.announced().forEach(segment -> announced.put(segment.id().shard(), segment));
+        }
         for (ByteBuffer in = ByteBuffer.wrap(packed.rows()); in.hasRemaining(); ) {
             int shard = in.getInt();
             int dropped = in.getInt();
-            Chain changed =
-                    new Chain(in.getInt(), in.getInt(), PackedChain.read(shard, in.getInt(), packed.places(), in));
+            Chain changed = new Chain(
+                    in.getInt(),
+                    in.getInt(),
+                    PackedChain.read(shard, in.getInt(), packed.places(), in),
+                    announced.get(shard));
             patches.add(new OfShard(shard, new ChainPatch(dropped, changed)));
         }
         return new ChainPatches(patches);

@@ -8,9 +8,9 @@ import dev.shardlog.runtime.Failure;
 import java.util.ArrayDeque;
 
 /** A segment that this writer is appending to, and how far it has got. */
-final class OpenSegment implements Loglet.Listener {
+public final class OpenSegment implements Loglet.Listener {
     final Segment segment;
-    final long openedNs;
+    private final long openedNs;
     private final Loglet.Appender appender;
     private final Runnable onProgress;
 
@@ -78,12 +78,21 @@ final class OpenSegment implements Loglet.Listener {
         appender.close();
     }
 
-    long appendedLength() {
+    public long openedNs() {
+        return openedNs;
+    }
+
+    public long appendedLength() {
         return appendedLength;
     }
 
-    long durableLength() {
+    public long durableLength() {
         return durableLength;
+    }
+
+    /** Whether it has confirmed less than it was given. */
+    public boolean isAwaited() {
+        return durableLength < appendedLength;
     }
 
     boolean hasDurableCheckpoint() {
@@ -94,11 +103,12 @@ final class OpenSegment implements Loglet.Listener {
         return segment.positionAfter(durableLength);
     }
 
-    long bytes() {
+    public long bytes() {
         return bytes;
     }
 
-    long progressNs() {
+    /** See {@link Loglet.Appender#progressNs}. */
+    public long progressNs() {
         return appender.progressNs();
     }
 
@@ -106,11 +116,16 @@ final class OpenSegment implements Loglet.Listener {
         return appender.isFull();
     }
 
-    boolean isFailing() {
+    /** See {@link Loglet.Appender#isQueued}. */
+    public boolean isQueued() {
+        return appender.isQueued();
+    }
+
+    public boolean isFailing() {
         return appender.isFailing();
     }
 
-    boolean isBroken() {
+    public boolean isBroken() {
         return broken;
     }
 }

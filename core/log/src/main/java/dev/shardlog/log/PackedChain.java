@@ -1,5 +1,6 @@
 package dev.shardlog.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import java.nio.ByteBuffer;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Chain} as it is stored and sent. Chains are nearly all of the metadata, which every node fetches when it
@@ -20,7 +22,13 @@ import java.util.Map;
  * The copy is -1 if there is none, and the length is -1 while the segment is open. The lowest bit of the flags says
  * whether it is checkpointed, and the others count its extra blocks.
  */
-record PackedChain(int shard, int epoch, int copies, List<Destination> places, byte[] rows) {
+record PackedChain(
+        int shard,
+        int epoch,
+        int copies,
+        List<Destination> places,
+        byte[] rows,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Segment announced) {
     static final int ROW_BYTES = 49;
     private static final int NONE = -1;
     private static final Segment.End OPEN = new Segment.End(NONE, 0, 0);
@@ -32,7 +40,8 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
         int shard = chain.segments().isEmpty()
                 ? 0
                 : chain.segments().getFirst().id().shard();
-        return new PackedChain(shard, chain.epoch(), chain.copies(), List.copyOf(places.keySet()), out.array());
+        return new PackedChain(
+                shard, chain.epoch(), chain.copies(), List.copyOf(places.keySet()), out.array(), chain.announced());
     }
 
     /** Writes a row for each segment, and numbers the places that it has not met before. */
@@ -57,7 +66,10 @@ record PackedChain(int shard, int epoch, int copies, List<Destination> places, b
 
     Chain unpack() {
         return new Chain(
-                epoch, copies, read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, ByteBuffer.wrap(rows)));
+                epoch,
+                copies,
+                read(shard, Math.ceilDiv(rows.length, ROW_BYTES), places, ByteBuffer.wrap(rows)),
+                announced);
     }
 
     static List<Segment> read(int shard, int count, List<Destination> places, ByteBuffer in) {

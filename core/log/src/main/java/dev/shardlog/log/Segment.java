@@ -53,6 +53,11 @@ public record Segment(
         return new Segment(id, null, backend, placement, start, false, null);
     }
 
+    /** What a chain announces: the first segment of an epoch, whose start is not known yet. */
+    public static Segment announcement(int shard, int epoch, Destination at) {
+        return open(new SegmentId(shard, epoch, 0), at.backend(), at.placement(), 0);
+    }
+
     Segment openingWith(int blocks) {
         return new Segment(id, copy, backend, placement, start, blocks - 1, checkpointed, end);
     }

@@ -3,7 +3,6 @@ package dev.shardlog.log;
 import static dev.shardlog.runtime.Invariants.require;
 import static java.util.Objects.requireNonNull;
 
-import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
@@ -13,18 +12,15 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's log in the hands of its owner, for one epoch.
  *
- * <p>An entry is <em>staged</em> when it gets its position, <em>pending</em> once its batch has gone to the backend,
- * and <em>released</em> when it and all before it are durable.
+ * <p>{@link LogState} lists its states and their transitions, and {@link WriteQueue} holds the entries on their way.
  *
  * <p>The writer alone releases, so it can pick a segment's end without asking the backend. From then until the link
  * commits, it cannot know which segment will hold the following positions: the next one if the link wins, the old one if
@@ -44,6 +40,9 @@ public final class ShardLog {
         /** There is a {@link #proposal} or a {@link #newCheckpoint} to commit, or the segment has broken. */
         void needsAttention(ShardLog log);
 
+        /** The log has become writable ahead of its first link. */
+        void opened(ShardLog log);
+
         /** The cluster's time. */
         long nowMicros();
 
@@ -53,52 +52,33 @@ public final class ShardLog {
 
     private static final int BATCH_BYTES = 256 << 10;
 
-    /** Checkpoints take at most about one part in this many of the log. */
-    private static final int CHECKPOINT_RATIO = 16;
-    /** And at least this, so that a takeover has little to replay when there are few producers. */
-    private static final int CHEAP_CHECKPOINT_RATIO = 64;
-
-    /** A link that has not committed yet, and the segment that it adds. */
-    private record Bridge(Link link, OpenSegment next) {}
-
     private final Loop loop;
     private final ChainReader reader;
-    private final LogTuning tuning;
     private final Owner owner;
     private final int shard;
     private final int epoch;
     private final ProducerTable producers;
     private final ShardClock clock;
     private final Supplier<Now> now;
-
-    private final List<Entry> staged = new ArrayList<>();
-    private final ArrayDeque<Batch> pending = new ArrayDeque<>();
-    private final ArrayDeque<Receipt> unreleased = new ArrayDeque<>();
-    private int stagedBytes;
-    private long pendingBytes;
-    private long released;
-    private long flushed;
-    private long next;
+    private final WriteQueue queue;
+    private final Checkpoints checkpoints;
+    private final Consumer<Batch> onReleased;
 
     /** When the newest batch was begun. */
     private Now stamped;
 
-    /** The chain's open segment; null until this owner's first link has committed. */
-    private @Nullable OpenSegment current;
-
-    private @Nullable Bridge bridge;
+    private LogState state;
     private int segmentsOpened;
     private boolean checkpointRecorded;
-    private long newestCheckpoint = -1;
-    private long bytesUntilCheckpoint;
 
-    /** The size of the checkpoint that the newest segment opens with. */
-    private int openingBytes;
+    /** What the last chain seen had announced. */
+    private @Nullable Segment announced;
 
-    /** Whether a checkpoint is due that is too large to go with a batch. */
-    private boolean needsNewSegment;
-
-    /** Proposes the link that ends what a takeover found. The log takes entries once {@link #isWritable}. */
+    /**
+     * Proposes the link that ends what a takeover found. The log takes entries once {@link #isWritable}.
+     *
+     * @param announcement what this owner has asked the chain to announce, if anything. It is used if it lies in {@code first}
+     */
     public ShardLog(
             Loop loop,
             ChainReader reader,
@@ -107,10 +87,10 @@ public final class ShardLog {
             int shard,
             int epoch,
             Takeover.Inheritance inheritance,
-            Destination first) {
+            Destination first,
+            @Nullable Segment announcement) {
         this.loop = loop;
         this.reader = reader;
-        this.tuning = tuning;
         this.owner = owner;
         this.shard = shard;
         this.epoch = epoch;
@@ -118,10 +98,20 @@ public final class ShardLog {
         this.clock = new ShardClock(loop, owner::nowMicros, inheritance.timestamp);
         this.now = clock::now;
         this.stamped = new Now(owner.nowMicros(), inheritance.timestamp);
-        this.released = inheritance.last == null ? 0 : inheritance.last.positionAfter(inheritance.length);
-        this.flushed = released;
-        this.next = released;
-        bridgeTo(first, inheritance.last, inheritance.length, 0);
+        this.queue = new WriteQueue(inheritance.end());
+        this.checkpoints = new Checkpoints(producers, tuning);
+        this.onReleased = batch -> owner.released(this, batch);
+        List<byte[]> opening = opening(inheritance.end());
+        // A later takeover must know how many blocks to look for, so an announced segment opens with one.
+        boolean isUsed = announcement != null && Destination.of(announcement).equals(first) && opening.size() == 1;
+        this.segmentsOpened = announcement == null || isUsed ? 0 : 1;
+        OpenSegment next = open(first, inheritance.end(), opening);
+        Segment last = inheritance.last;
+        this.state = new LogState.Linking(
+                new Link(
+                        last == null ? null : last.id(), end(inheritance.length, 0), next.segment, inheritance.adopted),
+                next);
+        owner.needsAttention(this);
     }
 
     /** Logs a new entry, or answers a resend as its original is answered. With a {@code refusal}, only resends are taken. */
@@ -133,7 +123,7 @@ public final class ShardLog {
                         place, verdict == Verdict.CONFLICT ? conflict(entry, refusal) : verdict, forgottenSequence, 0);
             case ProducerTable.Resend(Receipt original) -> {
                 original.await(waiter, place);
-                if (original.position < released) {
+                if (original.position < tail()) {
                     original.tell(Verdict.LOGGED);
                 }
             }
@@ -158,64 +148,43 @@ public final class ShardLog {
     }
 
     private Receipt stage(Entry entry) {
-        if (stagedBytes + entry.size() > BATCH_BYTES) {
+        if (queue.stagedBytes() + entry.size() > BATCH_BYTES) {
             flush();
         }
-        if (staged.isEmpty()) {
+        if (queue.staged().isEmpty()) {
             stamped = clock.now();
             owner.staged(this);
         }
-        Receipt receipt = producers.add(entry, next, stamped.shardMicros(), stamped.clusterMicros());
-        unreleased.addLast(receipt);
-        staged.add(entry);
-        stagedBytes += entry.size();
-        next += entry.count();
+        Receipt receipt = producers.add(entry, queue.next(), stamped.shardMicros(), stamped.clusterMicros());
+        queue.stage(entry, receipt);
         return receipt;
     }
 
     /** Sends what is staged to the backend, as one batch. */
     public void flush() {
-        if (staged.isEmpty() || current == null) {
+        OpenSegment current = state.current();
+        if (queue.staged().isEmpty() || current == null) {
             return;
         }
-        byte[] checkpoint = Batch.NO_CHECKPOINT;
-        if (bytesUntilCheckpoint <= 0 && !needsNewSegment) {
-            needsNewSegment = producers.maxCheckpointBytes() > tuning.checkpointBlockBytes();
-            if (!needsNewSegment) {
-                checkpoint = checkpoint(released);
-                newestCheckpoint = flushed;
-            }
+        byte[] checkpoint = checkpoints.forNextBatch(queue);
+        byte[] array =
+                Batch.encode(owner.rules(), stamped.shardMicros(), checkpoints.newest(), checkpoint, queue.staged());
+        Batch batch = new Batch(queue.flushed(), current.append((int) (queue.next() - queue.flushed()), array));
+        OpenSegment bridged = state.bridged();
+        if (bridged != null) {
+            bridged.carry(batch);
         }
-        byte[] array = Batch.encode(owner.rules(), stamped.shardMicros(), newestCheckpoint, checkpoint, staged);
-        Batch batch = new Batch(flushed, current.append((int) (next - flushed), array));
-        if (bridge != null) {
-            bridge.next().carry(batch);
-        }
-        pending.addLast(batch);
-        pendingBytes += array.length;
-        bytesUntilCheckpoint -= stagedBytes;
-        flushed = next;
-        staged.clear();
-        stagedBytes = 0;
-    }
-
-    private byte[] checkpoint(long asOf) {
-        byte[] checkpoint = producers.checkpoint(asOf);
-        bytesUntilCheckpoint = Math.clamp(
-                tuning.checkpointEveryBytes(),
-                (long) CHECKPOINT_RATIO * checkpoint.length,
-                (long) CHEAP_CHECKPOINT_RATIO * checkpoint.length);
-        return checkpoint;
+        queue.sent(batch);
     }
 
     /** Call now and then, so that the producer table stays within its limit. */
     public void tidy() {
-        producers.tidy(released, clock.now());
+        producers.tidy(tail(), clock.now());
     }
 
     /** A producer's last entry, or null until that is released. */
     public LastEntries.@Nullable Last lastEntry(ProducerId producer) {
-        return producers.lastEntry(shard, producer, released, clock.now());
+        return producers.lastEntry(shard, producer, tail(), clock.now());
     }
 
     /** How many entries with idempotency keys it remembers. */
@@ -225,7 +194,7 @@ public final class ShardLog {
 
     /** Whether {@link #cut} may be called. A link that may have been proposed has to be settled first. */
     public boolean canCut() {
-        return proposal() == null;
+        return state instanceof LogState.Open || state instanceof LogState.Rolling;
     }
 
     /**
@@ -234,11 +203,10 @@ public final class ShardLog {
      */
     public void cut(Destination to) {
         require(canCut(), "one link at a time");
-        if (bridge != null) {
-            bridge.next().close();
+        if (state instanceof LogState.Rolling rolling) {
+            rolling.next().close();
         }
-        OpenSegment old = requireNonNull(current);
-        bridgeTo(to, old.segment, old.durableLength(), old.bytes() - pendingBytes);
+        bridge(to, current().durableLength(), current().bytes() - queue.pendingBytes());
     }
 
     /**
@@ -246,35 +214,51 @@ public final class ShardLog {
      * again, but the link is proposed only when the old segment has made all of those durable.
      */
     public void roll() {
-        require(bridge == null, "one link at a time");
-        OpenSegment old = requireNonNull(current);
-        bridgeTo(Destination.of(old.segment), old.segment, old.appendedLength(), old.bytes());
+        require(state instanceof LogState.Open, "one link at a time");
+        bridge(Destination.of(segment()), current().appendedLength(), current().bytes());
     }
 
-    private void bridgeTo(Destination to, @Nullable Segment last, long length, long bytes) {
-        long start = last == null ? 0 : last.positionAfter(length);
-        require(released <= start && start <= flushed, "no end falls below a released write");
-        producers.sweep(released, clock.now());
-        byte[] checkpoint = checkpoint(start);
-        needsNewSegment = false;
-        openingBytes = checkpoint.length;
-        int pieceBytes =
-                Math.max(tuning.checkpointBlockBytes(), Math.ceilDiv(checkpoint.length, Segment.MAX_OPENING_BLOCKS));
-        Segment segment = Segment.open(newSegmentId(), to.backend(), to.placement(), start)
-                .openingWith(Math.ceilDiv(checkpoint.length, pieceBytes));
+    private void bridge(Destination to, long length, long bytes) {
+        OpenSegment old = current();
+        long start = old.segment.positionAfter(length);
+        OpenSegment next = open(to, start, opening(start));
+        Link link = new Link(old.segment.id(), end(length, bytes), next.segment);
+        become(
+                old.durableLength() < length
+                        ? new LogState.Rolling(old, link, next)
+                        : new LogState.Bridging(old, link, next));
+        owner.needsAttention(this);
+    }
+
+    private List<byte[]> opening(long start) {
+        require(tail() <= start && start <= queue.flushed(), "no end falls below a released write");
+        producers.sweep(tail(), clock.now());
+        return checkpoints.opening(start);
+    }
+
+    /** Begins a segment with its checkpoint, and with the pending batches from its start on. */
+    private OpenSegment open(Destination at, long start, List<byte[]> opening) {
+        Segment segment = Segment.open(newSegmentId(), at.backend(), at.placement(), start)
+                .openingWith(opening.size());
         OpenSegment opened = new OpenSegment(segment, reader.loglet(segment), loop.nowNs(), this::advance);
-        for (int from = 0; from < checkpoint.length; from += pieceBytes) {
-            byte[] piece = Arrays.copyOfRange(checkpoint, from, Math.min(checkpoint.length, from + pieceBytes));
+        for (byte[] piece : opening) {
             opened.append(1, Batch.encode(owner.rules(), stamped.shardMicros(), -1, piece, List.of()));
         }
-        for (Batch batch : pending) {
+        for (Batch batch : queue.pending()) {
             if (batch.position() >= start) {
                 opened.carry(batch);
             }
         }
-        Segment.End end = new Segment.End(length, owner.nowMicros(), Math.max(0, bytes));
-        bridge = new Bridge(new Link(last == null ? null : last.id(), end, segment), opened);
-        owner.needsAttention(this);
+        return opened;
+    }
+
+    private Segment.End end(long length, long bytes) {
+        return new Segment.End(length, owner.nowMicros(), Math.max(0, bytes));
+    }
+
+    private void become(LogState then) {
+        require(state.mayBecome(then), "a shard's log makes only the listed transitions");
+        state = then;
     }
 
     /** An id that nothing else will use. */
@@ -284,12 +268,7 @@ public final class ShardLog {
 
     /** The link to commit, again and again, until {@link #observe} shows it or the epoch has passed. */
     public @Nullable Link proposal() {
-        return bridge != null
-                        && (current == null
-                                || current.durableLength()
-                                        >= bridge.link().end().length())
-                ? bridge.link()
-                : null;
+        return state instanceof LogState.Rolling ? null : state.link();
     }
 
     /**
@@ -297,11 +276,15 @@ public final class ShardLog {
      * out may still commit, and cleanup must then find the one before.
      */
     public @Nullable SegmentId newCheckpoint() {
-        if (current == null || checkpointRecorded || !current.hasDurableCheckpoint()) {
+        OpenSegment current = state.current();
+        if (current == null
+                || state instanceof LogState.Announced
+                || checkpointRecorded
+                || !current.hasDurableCheckpoint()) {
             return null;
         }
-        boolean isLeftOut = bridge != null && bridge.link().end().length() < current.segment.openingLength();
-        return isLeftOut ? null : current.segment.id();
+        Link link = state.link();
+        return link != null && link.end().length() < current.segment.openingLength() ? null : current.segment.id();
     }
 
     /** Learns from a committed chain of this epoch. */
@@ -311,33 +294,39 @@ public final class ShardLog {
             return;
         }
         checkpointRecorded = open.checkpointed();
-        if (bridge != null && open.id().equals(bridge.link().next().id())) {
-            if (current != null) {
-                current.close();
+        announced = chain.announced();
+        OpenSegment next = state.next();
+        if (next != null && open.id().equals(next.segment.id())) {
+            if (state instanceof LogState.Bridging bridging) {
+                bridging.old().close();
             }
-            current = bridge.next();
-            bridge = null;
+            become(new LogState.Open(next));
+            advance();
+        } else if (state instanceof LogState.Linking) {
             advance();
         }
     }
 
+    /** Makes the transitions that wait for a backend, and releases what is durable. */
     private void advance() {
+        if (state instanceof LogState.Linking(Link link, OpenSegment next)
+                && announced != null
+                && announced.id().equals(next.segment.id())
+                && next.hasDurableCheckpoint()) {
+            become(new LogState.Announced(link, next));
+            owner.opened(this);
+        } else if (state instanceof LogState.Rolling(OpenSegment old, Link link, OpenSegment next)
+                && old.durableLength() >= link.end().length()) {
+            become(new LogState.Bridging(old, link, next));
+        }
+        OpenSegment current = state.current();
         if (current == null) {
             return;
         }
-        long durable = bridge == null
-                ? current.durableUntil()
-                : Math.min(current.durableUntil(), bridge.next().durableUntil());
-        while (released < durable) {
-            Batch batch = pending.removeFirst();
-            pendingBytes -= batch.block().size();
-            released = batch.next();
-            owner.released(this, batch);
-        }
-        require(released == durable, "a durable tail lies at the edge of a batch, and never below a released one");
-        while (!unreleased.isEmpty() && unreleased.getFirst().position < released) {
-            unreleased.removeFirst().released();
-        }
+        OpenSegment bridged = state.bridged();
+        queue.release(
+                bridged == null ? current.durableUntil() : Math.min(current.durableUntil(), bridged.durableUntil()),
+                onReleased);
         if (current.isBroken() || proposal() != null || newCheckpoint() != null) {
             owner.needsAttention(this);
         }
@@ -345,15 +334,9 @@ public final class ShardLog {
 
     /** Gives the shard up. What is pending may or may not be in the log, and the next owner will know. */
     public void close() {
-        if (current != null) {
-            current.close();
-        }
-        if (bridge != null) {
-            bridge.next().close();
-        }
-        current = null;
-        bridge = null;
-        unreleased.forEach(receipt -> receipt.tell(Verdict.MOVED));
+        state.segments().forEach(OpenSegment::close);
+        become(new LogState.Closed());
+        queue.abandon();
     }
 
     public int shard() {
@@ -361,81 +344,61 @@ public final class ShardLog {
     }
 
     public boolean isWritable() {
-        return current != null;
+        return state.current() != null;
     }
 
+    /** Whether a link has yet to commit. */
     public boolean isBridging() {
-        return bridge != null;
+        return state.link() != null;
     }
 
-    public boolean isBroken() {
-        return requireNonNull(current).isBroken();
-    }
-
-    /** Whether the open segment has confirmed less than it was given. */
-    public boolean awaitsBackend() {
-        return requireNonNull(current).durableLength() < current.appendedLength();
-    }
-
-    /** The open segment's {@link Loglet.Appender#progressNs}. */
-    public long progressNs() {
-        return requireNonNull(current).progressNs();
+    /** The segment that takes the writes, and how it is getting on. Only a writable log has one. */
+    public OpenSegment current() {
+        return requireNonNull(state.current());
     }
 
     /** How long the oldest batch that is not released has been with the backend. */
     public Duration lag() {
-        return Duration.of(
-                pending.isEmpty()
-                        ? 0
-                        : clock.now().shardMicros() - pending.getFirst().timestamp(),
-                ChronoUnit.MICROS);
+        return queue.pending().isEmpty()
+                ? Duration.ZERO
+                : Duration.of(
+                        clock.now().shardMicros() - queue.pending().getFirst().timestamp(), ChronoUnit.MICROS);
     }
 
-    /** The chain's open segment. */
+    /** What the chain knows of {@link #current}. */
     public Segment segment() {
-        return requireNonNull(current).segment;
-    }
-
-    public long segmentOpenedNs() {
-        return requireNonNull(current).openedNs;
+        return current().segment;
     }
 
     /** The size of the newest segment's checkpoint, if that is not durable yet and was sent {@code within} this time. */
     public int checkpointBytesUnderWay(Duration within) {
-        OpenSegment newest = bridge == null ? current : bridge.next();
-        return newest == null || newest.hasDurableCheckpoint() || loop.hasElapsed(newest.openedNs, within)
+        OpenSegment newest = state.next() == null ? state.current() : state.next();
+        return newest == null || newest.hasDurableCheckpoint() || loop.hasElapsed(newest.openedNs(), within)
                 ? 0
-                : openingBytes;
+                : checkpoints.openingBytes();
     }
 
     public boolean isSegmentFull() {
-        return needsNewSegment || requireNonNull(current).isFull();
-    }
-
-    public boolean isSegmentFailing() {
-        return requireNonNull(current).isFailing();
-    }
-
-    public long segmentBytes() {
-        return requireNonNull(current).bytes();
+        return checkpoints.needsNewSegment() || current().isFull();
     }
 
     /** The first position not released. */
     public long tail() {
-        return released;
+        return queue.released();
     }
 
-    /** How far readers may go in the open segment. Writes released over a bridge have no certain segment yet. */
+    /** How far readers may go in the chain's open segment. Writes past a link that has not committed lie in none yet. */
     public Mark mark() {
-        return new Mark(
-                segment().id(),
-                bridge == null
-                        ? released
-                        : Math.min(released, bridge.link().next().start()));
+        Link link = state.link();
+        return link == null
+                ? new Mark(segment().id(), tail())
+                : new Mark(
+                        requireNonNull(link.last()),
+                        Math.min(tail(), link.next().start()));
     }
 
     /** The memory held by what is not released. */
     public long unreleasedBytes() {
-        return stagedBytes + pendingBytes;
+        return queue.stagedBytes() + queue.pendingBytes();
     }
 }

@@ -15,12 +15,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a new owner does before it writes: seal the open segment, find its tail, and rebuild the producer table as of
  * that tail. The chain already has the new owner's epoch, so nobody else can extend it, and the end found here counts
  * only if this owner's first link commits.
+ *
+ * <p>Or if its first segment, which the chain has announced meanwhile, gets its checkpoint. That names the segment's start,
+ * and so the end. A later takeover therefore looks in an announced segment first, and adopts it if it finds that block.
  */
 public final class Takeover {
     private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
@@ -35,6 +39,10 @@ public final class Takeover {
         final long length;
         final ProducerTable producers;
         long timestamp;
+
+        /** The link to {@link #last}, if the chain has only announced that segment. */
+        @Nullable
+        Link adopted;
 
         private Inheritance(@Nullable Segment last, long length, ProducerTable producers, long timestamp) {
             this.last = last;
@@ -72,18 +80,42 @@ public final class Takeover {
         if (last == null) {
             return completedFuture(new Inheritance(null, 0, new ProducerTable(tuning), 0));
         }
-        return completedFuture(last)
-                .thenCompose(open -> findTail(reader.loglet(open)))
-                .thenCompose(length -> rebuild(last, length))
-                .exceptionally(error -> {
-                    Throwable cause =
-                            error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
-                    throw switch (cause) {
-                        case Failure failure -> failure;
-                        case Error fatal -> throw fatal;
-                        default -> broken("a log that can be decoded: " + cause);
-                    };
-                });
+        return completedFuture(last).thenCompose(this::inherit).exceptionally(error -> {
+            Throwable cause =
+                    error instanceof CompletionException ? requireNonNullElse(error.getCause(), error) : error;
+            throw switch (cause) {
+                case Failure failure -> failure;
+                case Error fatal -> throw fatal;
+                default -> broken("a log that can be decoded: " + cause);
+            };
+        });
+    }
+
+    private CompletableFuture<Inheritance> inherit(Segment open) {
+        CompletableFuture<Long> tail = findTail(reader.loglet(open));
+        Supplier<CompletableFuture<Inheritance>> fromOpen = () -> tail.thenCompose(length -> rebuild(open, length));
+        Segment announced = chain.announced();
+        if (announced == null || announced.id().epoch() == chain.epoch()) {
+            return fromOpen.get();
+        }
+        return findTail(reader.loglet(announced))
+                .thenCompose(length -> length == 0 ? fromOpen.get() : adopt(open, announced, length));
+    }
+
+    private CompletableFuture<Inheritance> adopt(Segment open, Segment announced, long length) {
+        return reader.opening(announced).thenCompose(pieces -> {
+            long start = ProducerTable.asOf(Batch.checkpointIn(pieces));
+            if (start < open.start()) {
+                throw broken("segment " + announced.id() + " to start after " + open.id());
+            }
+            // The checkpoint of a segment with no writes may not be durable, and the adopted one makes it needless.
+            long openLength = start > open.start() || open.checkpointed() ? open.offsetOf(start) : 0;
+            Segment next = Segment.open(announced.id(), announced.backend(), announced.placement(), start);
+            return rebuild(next, length).thenApply(found -> {
+                found.adopted = new Link(open.id(), new Segment.End(openLength, nowMicros, 0), next);
+                return found;
+            });
+        });
     }
 
     private static Failure broken(String waitsFor) {

@@ -47,7 +47,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     private ShardLog takeOver() {
         chain = chain.nextEpoch();
         Takeover.Inheritance found = world.await(new Takeover(node, chain, reader, tuning, nowMicros()).run());
-        log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE);
+        log = new ShardLog(node, reader, tuning, this, 0, chain.epoch(), found, HERE, null);
         link();
         return log;
     }
@@ -167,7 +167,7 @@ class ShardLogTest implements ShardLog.Owner, Backend {
     @Test
     void aTailThatWasNeverAppendedBreaksTheSegmentAndReleasesNothing() {
         open().listener.durable(99);
-        assertThat(log.isBroken()).isTrue();
+        assertThat(log.current().isBroken()).isTrue();
         assertThat(log.tail()).isZero();
     }
 
@@ -264,6 +264,9 @@ class ShardLogTest implements ShardLog.Owner, Backend {
 
     @Override
     public void released(ShardLog from, Batch batch) {}
+
+    @Override
+    public void opened(ShardLog opened) {}
 
     @Override
     public void needsAttention(ShardLog from) {}

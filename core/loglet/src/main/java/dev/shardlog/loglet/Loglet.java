@@ -46,6 +46,11 @@ public interface Loglet {
             return Long.MIN_VALUE;
         }
 
+        /** Whether its blocks wait behind others, so that a long wait is a sign of load rather than of a fault. */
+        default boolean isQueued() {
+            return false;
+        }
+
         /** Whether its servers seem unable to confirm more, so that the segment had better end at once. */
         default boolean isFailing() {
             return false;

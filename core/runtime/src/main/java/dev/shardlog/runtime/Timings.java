@@ -26,6 +26,13 @@ public record Timings(double scale) {
                 "a heartbeat can try every member in time",
                 heartbeat().plus(metadataHedge().multipliedBy(3)),
                 nodeSilence());
+        ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
+        ascending(
+                "a backend is left later than it is returned to",
+                linkSilence(),
+                quickAppend(),
+                slowAppend(),
+                backendSilence());
         ascending("doubt makes the detector slower", nodeSilence(), patientSilence(), settling());
         ascending(
                 "a leader is replaced only after several heartbeats",
@@ -90,6 +97,41 @@ public record Timings(double scale) {
     }
 
     // Writers and the ownership of shards.
+
+    /** Between the knocks by which a writer tries its links to the backends, and the metadata leader its links to the writers. */
+    public Duration knockGap() {
+        return millis(100);
+    }
+
+    /** The time without an answer to those after which the link counts as cut. */
+    public Duration linkSilence() {
+        return millis(400);
+    }
+
+    /** How long a takeover may take before it announces its first segment, so as to overlap its seal and its commit. */
+    public Duration slowSeal() {
+        return millis(150);
+    }
+
+    /** About how long a cold backend would keep a write waiting. A shard that has stalled for as long cuts with no lead-in. */
+    public Duration coldPath() {
+        return millis(250);
+    }
+
+    /** How soon a backend that was left must confirm its probes, for shards to return to it. */
+    public Duration quickAppend() {
+        return millis(450);
+    }
+
+    /** The wait of a block after which shards leave its backend, if another one answers. */
+    public Duration slowAppend() {
+        return millis(550);
+    }
+
+    /** The time without progress after which a backend is suspect, even if there is no other. */
+    public Duration backendSilence() {
+        return millis(2000);
+    }
 
     // Brokers.
 

@@ -41,7 +41,7 @@ final class CheckpointPacer {
 
     private static long segmentOpenedNs(OwnedShard shard) {
         ShardLog log = shard.writableLog();
-        return log == null ? 0 : log.segmentOpenedNs();
+        return log == null ? 0 : log.current().openedNs();
     }
 
     /** Whether a shard that wants a new segment may open it in this round. */

@@ -1,121 +1,168 @@
 package dev.shardlog.writer;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.log.Probe;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.loglet.Backend;
+import dev.shardlog.loglet.Fate;
+import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PeerHealth;
+import dev.shardlog.runtime.PeerHealth.Standing;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Judges, from one writer's own traffic, which backends have stopped answering. One that has is probed, and trusted again
- * only after a hold-down that doubles each time it fails anew, so shards do not flap.
+ * Judges, from one writer's own traffic, which backends its shards had better leave: those that are dead, and those that
+ * are slow for another reason than their queue. It is quick only while there is somewhere better to go.
  */
 final class Fallback {
-    /** From best to worst. */
-    enum Standing {
-        TRUSTED,
-        /** It answers probes, and its hold-down has not passed. */
-        RECOVERING,
-        SILENT
-    }
-
-    /** Longer than a backend needs to replace one server, and short enough that no write waits three seconds. */
-    static final Duration SILENT_AFTER = Duration.ofSeconds(2);
-
     private static final Logger LOG = LoggerFactory.getLogger(Fallback.class);
-    private static final Duration PROBE_EVERY = Duration.ofMillis(500);
-    private static final Duration FIRST_HOLD_DOWN = Duration.ofSeconds(5);
-    private static final Duration LONGEST_HOLD_DOWN = Duration.ofSeconds(40);
-
-    /** A backend that was trusted for this long starts again from the first hold-down. */
-    private static final Duration FORGIVEN_AFTER = Duration.ofMinutes(1);
-
-    private static final class Verdict {
-        Standing standing = Standing.TRUSTED;
-        Duration holdDown = Duration.ZERO;
-        long sinceNs;
-        boolean probing;
-    }
+    private static final Duration PROBE_GAP = Duration.ofMillis(500);
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
+    private static final Duration LONGEST_PROBATION = Duration.ofSeconds(40);
 
     private final Loop loop;
-    private final Function<String, CompletableFuture<Duration>> probe;
-    private final Map<String, Verdict> verdicts = new TreeMap<>();
-    private long fallbacks;
+    private final Timings timings;
+    private final Metadata metadata;
+    private final Function<String, Backend> backends;
+    private final OwnedShards shards;
+    private final Contacts contacts;
+    private final PeerHealth<String> health;
 
-    Fallback(Loop loop, Function<String, CompletableFuture<Duration>> probe) {
+    Fallback(Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
         this.loop = loop;
-        this.probe = probe;
-        loop.every(PROBE_EVERY, () -> verdicts.forEach(this::probeIfSuspect));
+        this.timings = loop.timings();
+        this.metadata = metadata;
+        this.backends = backends;
+        this.shards = shards;
+        this.contacts = contacts;
+        this.health = new PeerHealth<>(
+                loop,
+                new PeerHealth.Policy(timings.backendSilence(), 1, PROBE_GAP, FIRST_PROBATION, LONGEST_PROBATION),
+                this::probeSuspect);
+        health.onChange((backend, standing) -> {
+            if (standing == Standing.TRUSTED) {
+                LOG.info("backend '{}' answers again; shards return to it", backend);
+            }
+        });
     }
 
     Standing standingOf(String backend) {
-        Verdict verdict = verdicts.get(backend);
-        return verdict == null ? Standing.TRUSTED : verdict.standing;
+        return health.standingOf(backend);
     }
 
-    /** A shard has waited for this backend, which has made no progress, for {@link #SILENT_AFTER}. */
-    void stalled(String backend) {
-        Verdict verdict = verdicts.computeIfAbsent(backend, unjudged -> new Verdict());
-        if (verdict.standing == Standing.TRUSTED) {
-            LOG.warn("backend '{}' has stopped answering; shards leave it if another one answers", backend);
-            fallbacks++;
-            boolean forgiven = verdict.holdDown.isZero() || loop.hasElapsed(verdict.sinceNs, FORGIVEN_AFTER);
-            verdict.holdDown = forgiven
-                    ? FIRST_HOLD_DOWN
-                    : Collections.min(List.of(LONGEST_HOLD_DOWN, verdict.holdDown.multipliedBy(2)));
-        }
-        change(verdict, Standing.SILENT);
+    /** Whether a shard could gain by moving to this backend. */
+    boolean isWorthTrying(String backend) {
+        return standingOf(backend) != Standing.SUSPECT && contacts.reaches(backend);
     }
 
     /** An operator's order overrides the verdict. */
     void ordered(String backend) {
-        verdicts.remove(backend);
+        health.forget(backend);
     }
 
     /** The backends that are not trusted now. */
     List<String> suspects() {
-        return verdicts.keySet().stream()
-                .filter(backend -> standingOf(backend) != Standing.TRUSTED)
-                .toList();
+        return health.distrusted();
     }
 
-    /** How often a trusted backend has fallen silent. */
+    /** How often a trusted backend has become suspect. */
     long fallbacks() {
-        return fallbacks;
+        return health.suspicions();
     }
 
-    private void probeIfSuspect(String backend, Verdict verdict) {
-        if (verdict.standing == Standing.TRUSTED || verdict.probing) {
-            return;
+    /** Call once a tick. */
+    void watch() {
+        for (OwnedShard shard : shards.all()) {
+            ShardLog log = shard.writableLog();
+            String awaited = "";
+            if (log != null && log.current().isAwaited()) {
+                awaited = log.segment().backend();
+            } else if (shard.isHomeless()) {
+                awaited = metadata.state().shard(shard.number).target();
+            }
+            if (shard.progress.sample(log, awaited) && log != null) {
+                contacts.progressed(log.segment().backend());
+            }
+            if (!awaited.isEmpty()) {
+                judge(awaited, shard.progress, log == null || log.current().isQueued());
+            }
         }
-        verdict.probing = true;
-        loop.when(
-                probe.apply(backend),
-                took -> {
-                    verdict.probing = false;
-                    if (verdict.standing == Standing.SILENT) {
-                        change(verdict, Standing.RECOVERING);
-                    } else if (loop.hasElapsed(verdict.sinceNs, verdict.holdDown)) {
-                        LOG.info("backend '{}' answers again; shards return to it", backend);
-                        change(verdict, Standing.TRUSTED);
-                    }
-                },
-                failure -> {
-                    verdict.probing = false;
-                    // A probe's segment dies if its shard happens to link meanwhile, which says nothing of the backend.
-                    if (failure.isTransient()) {
-                        change(verdict, Standing.SILENT);
-                    }
-                });
     }
 
-    private void change(Verdict verdict, Standing standing) {
-        verdict.standing = standing;
-        verdict.sinceNs = loop.nowNs();
+    private void judge(String backend, Progress progress, boolean queued) {
+        Duration stalled = progress.stalled();
+        boolean isLate = progress.oldestWait().compareTo(timings.slowAppend()) >= 0;
+        boolean isDead = isLate
+                ? stalled.compareTo(timings.slowAppend()) >= 0
+                : stalled.compareTo(timings.linkSilence()) >= 0 && !contacts.reaches(backend);
+        if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
+            suspect(backend, "has stopped answering");
+        } else if (isLate && !queued && hasRefuge(backend, Standing.TRUSTED)) {
+            // Never for one on probation, or shards would go to and fro between two slow backends.
+            suspect(backend, "is slow");
+        }
+    }
+
+    private boolean hasRefuge(String from, Standing worst) {
+        return metadata.state().backends().values().stream()
+                .anyMatch(other -> !other.name().equals(from)
+                        && !other.excluded()
+                        && standingOf(other.name()).compareTo(worst) <= 0
+                        && contacts.reaches(other.name()));
+    }
+
+    private void suspect(String backend, String why) {
+        if (health.trusts(backend)) {
+            LOG.warn("backend '{}' {}; shards leave it if another one answers", backend, why);
+        }
+        health.suspect(backend, why);
+    }
+
+    /** A slow answer shows that the backend is better than nothing, and starts its probation again. */
+    private CompletableFuture<?> probeSuspect(String backend) {
+        return probe(backend, timings.backendSilence()).thenAccept(took -> {
+            if (took.compareTo(timings.quickAppend()) > 0
+                    && !health.trusts(backend)
+                    && hasRefuge(backend, Standing.TRUSTED)) {
+                health.suspect(backend, "is slow");
+            }
+        });
+    }
+
+    /** Appends and reads, and returns how long the append took. A writer with no shard to try it with can only knock. */
+    CompletableFuture<Duration> probe(String backend, Duration limit) {
+        List<ShardLog> logs = shards.all().stream()
+                .map(OwnedShard::log)
+                .filter(Objects::nonNull)
+                .toList();
+        if (logs.isEmpty()) {
+            return contacts.reaches(backend)
+                    ? completedFuture(Duration.ZERO)
+                    : failedFuture(Failure.retryable("too few of its servers answer"));
+        }
+        SegmentId spare = logs.get(loop.random().nextInt(logs.size())).newSegmentId();
+        // The spare segment dies if its shard links or moves meanwhile, which says nothing of the backend. The next try
+        // has only the time that is left, or a shard that links often would keep a silent backend from failing a probe.
+        long startNs = loop.nowNs();
+        return Probe.run(loop, backends.apply(backend), spare, limit)
+                .exceptionallyCompose(failure ->
+                        metadata.state().shard(spare.shard()).chain().fate(spare) instanceof Fate.Dead
+                                        && !Failure.of(failure).isTransient()
+                                ? probe(
+                                        backend,
+                                        Duration.ofNanos(Math.max(0, limit.toNanos() - (loop.nowNs() - startNs))))
+                                : failedFuture(failure));
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.writer;
 
 import dev.shardlog.log.Chain;
+import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
@@ -9,17 +10,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard in one epoch that this run of the writer holds: first being taken over, then with a log that takes entries. */
 final class OwnedShard {
+    /** It only moves down this list. */
+    enum Phase {
+        /** Its takeover is looking for the last owner's end. */
+        SEALING,
+        /** Its takeover has everything but a backend to go on with. */
+        HOMELESS,
+        /** It has a log, whose own states begin with the first link. */
+        LOGGING,
+        CLOSED
+    }
+
     private record Parked(
             Entry entry, Reply reply, int place, @Nullable Verdict refusal) {}
 
     final int number;
     final int epoch;
+    final Progress progress;
 
     /** The last order seen for it. */
     long order;
 
-    /** Whether its takeover has everything but a backend to go on with. */
-    boolean homeless;
+    /** The first segment that its takeover has asked the chain to announce. */
+    @Nullable
+    Segment announcement;
 
     /** That of the backend which its new writes go to. */
     Meter meter;
@@ -32,16 +46,11 @@ final class OwnedShard {
     private @Nullable ShardLog log;
     private @Nullable LeadIn leadIn;
     private String waitingFor = "its last backend to seal it and give back its tail";
-    private boolean closed;
+    private Phase phase = Phase.SEALING;
     private @Nullable Long doubtedNs;
-    private String watchedBackend = "";
-    private long watchedTail;
-    private long progressNs = Long.MIN_VALUE;
-    private int stalledTicks;
-    private long acknowledgedTail;
-    private int silentTicks;
 
-    OwnedShard(int number, int epoch, Meter meter) {
+    OwnedShard(int number, int epoch, Meter meter, Progress progress) {
+        this.progress = progress;
         this.meter = meter;
         this.number = number;
         this.epoch = epoch;
@@ -66,7 +75,7 @@ final class OwnedShard {
 
     void start(ShardLog started) {
         log = started;
-        homeless = false;
+        phase = Phase.LOGGING;
         waitingFor = "its first link";
     }
 
@@ -85,7 +94,7 @@ final class OwnedShard {
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
     void offer(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {
-        if (log != null && log.isWritable()) {
+        if (log != null && log.isWritable() && parked.isEmpty()) {
             log.offer(entry, reply, place, refusal);
         } else if (refusal != Verdict.OVERLOADED) {
             // A copy, so that the bytes counted are all that stays reachable.
@@ -99,10 +108,14 @@ final class OwnedShard {
     void observe(Chain chain) {
         if (log != null) {
             log.observe(chain);
-            while (log.isWritable() && !parked.isEmpty()) {
-                Parked first = unpark();
-                log.offer(first.entry(), first.reply(), first.place(), first.refusal());
-            }
+            unparkAll();
+        }
+    }
+
+    void unparkAll() {
+        while (log != null && log.isWritable() && !parked.isEmpty()) {
+            Parked first = unpark();
+            log.offer(first.entry(), first.reply(), first.place(), first.refusal());
         }
     }
 
@@ -119,41 +132,8 @@ final class OwnedShard {
         return first;
     }
 
-    /**
-     * Call once a tick with the backend that the shard is waiting for, or the empty string. Returns for how many ticks that
-     * one has made no progress, with this shard or with those queued before it. Counting ticks, not time, keeps this
-     * process's own pauses from being blamed on it.
-     */
-    int watch(String backend) {
-        long tail = log == null ? 0 : log.tail();
-        long latestNs = log != null && log.isWritable() ? log.progressNs() : Long.MIN_VALUE;
-        stalledTicks =
-                !backend.isEmpty() && backend.equals(watchedBackend) && tail == watchedTail && latestNs <= progressNs
-                        ? stalledTicks + 1
-                        : 0;
-        watchedBackend = backend;
-        watchedTail = tail;
-        progressNs = Math.max(progressNs, latestNs);
-        return stalledTicks;
-    }
-
-    /** What {@link #watch} last returned. */
-    int stalledTicks() {
-        return stalledTicks;
-    }
-
-    /** Call once a tick. Returns for how many the log has waited and released nothing, on whichever backends. */
-    int countSilence() {
-        ShardLog open = writableLog();
-        boolean waits =
-                open != null && open.tail() == acknowledgedTail && (open.awaitsBackend() || open.unreleasedBytes() > 0);
-        acknowledgedTail = open == null ? 0 : open.tail();
-        silentTicks = waits ? silentTicks + 1 : 0;
-        return silentTicks;
-    }
-
     void close() {
-        closed = true;
+        phase = Phase.CLOSED;
         lead(null);
         parked.forEach(waiting -> waiting.reply().refuse(waiting.place(), Verdict.MOVED));
         if (log != null) {
@@ -161,8 +141,16 @@ final class OwnedShard {
         }
     }
 
-    boolean isClosed() {
-        return closed;
+    Phase phase() {
+        return phase;
+    }
+
+    boolean isHomeless() {
+        return phase == Phase.HOMELESS;
+    }
+
+    void findNoHome() {
+        phase = Phase.HOMELESS;
     }
 
     long heldBytes() {

@@ -9,6 +9,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PeerHealth;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -43,9 +44,6 @@ final class SegmentPolicy {
     /** Planned cuts and rolls wait while checkpoints of one part in this many of that are under way. */
     private static final int CHECKPOINT_PARTS = 12;
 
-    /** About as long as a cold path would keep a write waiting. */
-    private static final int URGENT_TICKS = 5;
-
     private final Loop loop;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
@@ -72,26 +70,35 @@ final class SegmentPolicy {
 
     /**
      * The backend in the best standing that can take appends. Among equals that is the target, then the one that the shard
-     * is on. Others are considered only when one of those two is suspect, and a silent one is not worth moving to.
+     * is on. Others are considered only when one of those two is suspect, and one that is suspect or out of reach is not worth moving to.
      */
     Optional<Destination> destination(Shard shard) {
         Segment open = shard.chain().open();
         String present = open == null ? shard.target() : open.backend();
         if (isTrusted(shard.target()) && isTrusted(present)) {
-            return placeOn(shard.target(), shard).or(() -> placeOn(present, shard));
+            return Optional.of(shard.target())
+                    .filter(target -> target.equals(present) || fallback.isWorthTrying(target))
+                    .flatMap(target -> placeOn(target, shard))
+                    .or(() -> placeOn(present, shard));
         }
         Stream<String> others = metadata.state().backends().values().stream()
                 .filter(spec -> !spec.excluded())
                 .map(BackendSpec::name);
         return Stream.concat(Stream.of(shard.target(), present), others)
-                .filter(backend -> backend.equals(present) || fallback.standingOf(backend) != Fallback.Standing.SILENT)
+                .filter(backend -> backend.equals(present) || fallback.isWorthTrying(backend))
                 .sorted(Comparator.comparing(fallback::standingOf))
                 .flatMap(backend -> placeOn(backend, shard).stream())
                 .findFirst();
     }
 
+    /** Whether a shard may begin where it once meant to, though it might choose another backend now. */
+    boolean isStillGood(Destination chosen, Shard shard) {
+        return fallback.isWorthTrying(chosen.backend())
+                && placeOn(chosen.backend(), shard).equals(Optional.of(chosen));
+    }
+
     private boolean isTrusted(String backend) {
-        return fallback.standingOf(backend) == Fallback.Standing.TRUSTED;
+        return fallback.standingOf(backend) == PeerHealth.Standing.TRUSTED;
     }
 
     /** Cuts or rolls each of a writer's shards that is due. */
@@ -113,9 +120,9 @@ final class SegmentPolicy {
             return;
         }
         if (!wanted.get().equals(Destination.of(log.segment()))
-                || (log.isBroken() && loop.hasElapsed(log.segmentOpenedNs(), MIN_AGE_WHEN_BROKEN))) {
+                || (log.current().isBroken() && loop.hasElapsed(log.current().openedNs(), MIN_AGE_WHEN_BROKEN))) {
             // A bridge needs both segments, so with no metadata store to end it, a working segment is better kept.
-            if (log.isBroken()
+            if (log.current().isBroken()
                     || (metadata.reachable()
                             && (isUrgent(owned, log)
                                     || (hasLedIn(owned, log, wanted.get(), among) && pacer.admits())))) {
@@ -125,7 +132,11 @@ final class SegmentPolicy {
             }
         } else {
             owned.lead(null);
-            if (!log.isBridging() && !log.isBroken() && isDueToRoll(log) && metadata.reachable() && pacer.admits()) {
+            if (!log.isBridging()
+                    && !log.current().isBroken()
+                    && isDueToRoll(log)
+                    && metadata.reachable()
+                    && pacer.admits()) {
                 log.roll();
                 pacer.count(log);
             }
@@ -134,8 +145,8 @@ final class SegmentPolicy {
 
     /** Whether writes would wait longer by staying than by moving to a cold place. */
     private boolean isUrgent(OwnedShard owned, ShardLog log) {
-        return owned.stalledTicks() >= URGENT_TICKS
-                || log.isSegmentFailing()
+        return owned.progress.stalled().compareTo(loop.timings().coldPath()) >= 0
+                || log.current().isFailing()
                 || !isTrusted(log.segment().backend());
     }
 
@@ -152,7 +163,7 @@ final class SegmentPolicy {
     private boolean isDueToRoll(ShardLog log) {
         long ageMillis = Math.clamp(
                 metadata.state().settings().retentionMillis() / 2,
-                tuning.minSegmentAge(log.segmentBytes()).toMillis(),
+                tuning.minSegmentAge(log.current().bytes()).toMillis(),
                 MAX_SEGMENT_AGE.toMillis());
         ageMillis -= ageMillis * (log.shard() % ROLL_GROUPS) / (4 * ROLL_GROUPS);
         ageMillis = Math.max(ageMillis, overdueMillis(log.shard()) / HELD_BACK_DIVISOR);
@@ -160,9 +171,9 @@ final class SegmentPolicy {
             ageMillis += ROLL_PUT_OFF.toMillis();
         }
         return log.tail() > log.segment().start()
-                && (log.segmentBytes() >= tuning.segmentBytes()
+                && (log.current().bytes() >= tuning.segmentBytes()
                         || log.isSegmentFull()
-                        || loop.hasElapsed(log.segmentOpenedNs(), Duration.ofMillis(ageMillis)));
+                        || loop.hasElapsed(log.current().openedNs(), Duration.ofMillis(ageMillis)));
     }
 
     /** For how long the shard's oldest segment has outlived the retention. */

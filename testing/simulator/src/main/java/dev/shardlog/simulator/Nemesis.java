@@ -106,6 +106,7 @@ public final class Nemesis {
     /** Whether a request commits a change to the chains. */
     public static boolean isLink(Request<?> request) {
         return request instanceof MetadataProtocol.CommitCommand commit
-                && commit.command() instanceof ChainCommand.Extend;
+                && (commit.command() instanceof ChainCommand.Extend
+                        || commit.command() instanceof ChainCommand.Announce);
     }
 }

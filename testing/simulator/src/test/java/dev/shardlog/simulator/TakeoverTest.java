@@ -2,9 +2,13 @@ package dev.shardlog.simulator;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Fate;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -57,5 +61,85 @@ class TakeoverTest {
     void aTakeoverWaitsForOneHeldLinkThoughOtherShardsProposedTheirsFirst(String backend) {
         assertThat(longestWaitAfterAPause(backend, message -> Nemesis.isLink(message.request())))
                 .isBetween(HOLD, HOLD.plus(THE_REST));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aTakeoverWhoseSealAndCommitsAreAllHeldPaysTheDelayOnce(String backend) {
+        assertThat(longestWaitAfterAPause(backend, message -> isSeal(message) || Nemesis.isLink(message.request())))
+                .isBetween(HOLD, Duration.ofSeconds(4));
+    }
+
+    /** A shard whose owner is paused, and whose heir has announced a segment while its seal is held. Its link is held for good. */
+    private record Announced(Scene scene, String old, String heir, Wires.Rule seals, Wires.Rule links) {
+        static Announced on(String backend) {
+            Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 3, 3, 2), backend);
+            scene.allowCleanup();
+            scene.runMillis(6000);
+            scene.call(0).await();
+            String old = scene.owner(0);
+            Wires.Rule seals = scene.world.wires().hold(message -> !message.answer() && isSeal(message));
+            scene.cluster.node(old).pause();
+            scene.until("an announcement", () -> scene.shard(0).chain().announced() != null);
+            return new Announced(scene, old, scene.owner(0), seals, scene.holdLinksOf(scene.owner(0)));
+        }
+
+        Segment segment() {
+            return requireNonNull(scene.shard(0).chain().announced());
+        }
+
+        void resumeAll() {
+            links.lift();
+            scene.cluster.node(old).resume();
+            scene.cluster.node(heir).resume();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void writesInAnAnnouncedSegmentOutliveAnOwnerWhoseLinkNeverCommits(String backend) {
+        Announced at = Announced.on(backend);
+        Scene scene = at.scene();
+        Segment announced = at.segment();
+        at.seals().lift();
+        Scene.Call call = scene.call(0);
+        Ack first = call.await();
+        assertThat(first.position()).isEqualTo(1);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+
+        scene.cluster.node(at.heir()).pause();
+        scene.awaitTakeover(0, at.heir());
+        assertThat(scene.shard(0).chain().announced()).isNull();
+        assertThat(scene.shard(0).chain().covering(1).id()).isEqualTo(announced.id());
+        assertThat(call.await()).isEqualTo(first);
+        assertThat(scene.call(0).await().position()).isEqualTo(2);
+        at.resumeAll();
+        assertThat(scene.verify()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void anAnnouncedSegmentWithNoCheckpointAnswersNothingAndIsDropped(String backend) {
+        Announced at = Announced.on(backend);
+        Scene scene = at.scene();
+        Segment announced = at.segment();
+        Wires.Rule appends = scene.world
+                .wires()
+                .hold(message -> message.from().equals(at.heir())
+                        && message.request().getClass().getSimpleName().matches("(Append|Upload)Blocks"));
+        at.seals().lift();
+        Scene.Call call = scene.call(0);
+        CompletableFuture<Append.Answers> early = call.sendTo(at.heir());
+        scene.runMillis(200);
+        assertThat(appends.hits()).isPositive();
+        assertThat(early).isNotDone();
+
+        scene.cluster.node(at.heir()).pause();
+        scene.awaitTakeover(0, at.heir());
+        assertThat(scene.shard(0).chain().fate(announced.id())).isEqualTo(new Fate.Dead());
+        appends.lift();
+        at.resumeAll();
+        assertThat(call.await().position()).isEqualTo(1);
+        assertThat(scene.verify()).isEqualTo(2);
     }
 }

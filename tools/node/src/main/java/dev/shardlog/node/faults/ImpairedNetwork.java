@@ -53,7 +53,9 @@ record ImpairedNetwork(Loop loop, Network real, Supplier<Impairment> impairment)
     /** Each backend keeps its messages to itself, and names its seal {@code <backend>.seal-...}. */
     private static boolean endsASegment(Request<?> request) {
         return request instanceof MetadataProtocol.CommitCommand commit
-                ? commit.command() instanceof ChainCommand.Extend || commit.command() instanceof MemberCommand.Fence
+                ? commit.command() instanceof ChainCommand.Extend
+                        || commit.command() instanceof ChainCommand.Announce
+                        || commit.command() instanceof MemberCommand.Fence
                 : Wire.nameOf(request.getClass()).contains(".seal-");
     }
 }

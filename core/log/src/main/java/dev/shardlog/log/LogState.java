@@ -1,0 +1,88 @@
+package dev.shardlog.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which segments a {@link ShardLog} writes to, and so when a write is durable. These are all of the transitions:
+ *
+ * <pre>
+ * Linking   -> Open       the owner's first link commits
+ * Linking   -> Announced  the chain has announced the segment, and its checkpoint, which names its start, is durable
+ * Announced -> Open       the owner's first link commits
+ * Open      -> Rolling    a roll
+ * Open      -> Bridging   a cut
+ * Rolling   -> Bridging   the old segment has made all before the end durable; or a cut replaces the roll
+ * Bridging  -> Open       the link commits
+ * any       -> Closed     the shard is given up
+ * </pre>
+ */
+sealed interface LogState {
+    /** A takeover has found the end, but a rival may still choose another. Nothing is taken, and nothing answered. */
+    record Linking(Link link, OpenSegment next) implements LogState {}
+
+    /** The first link has not committed, but every later takeover will find the same end in {@code next}. */
+    record Announced(Link link, OpenSegment next) implements LogState {}
+
+    record Open(OpenSegment segment) implements LogState {}
+
+    /** Batches go to both segments. The link is not proposed yet, since its end lies above what is durable. */
+    record Rolling(OpenSegment old, Link link, OpenSegment next) implements LogState {}
+
+    /** Batches go to both segments, and the link may commit at any time. */
+    record Bridging(OpenSegment old, Link link, OpenSegment next) implements LogState {}
+
+    record Closed() implements LogState {}
+
+    default boolean mayBecome(LogState then) {
+        return then instanceof Closed
+                || switch (this) {
+                    case Linking _ -> then instanceof Open || then instanceof Announced;
+                    case Announced _, Bridging _ -> then instanceof Open;
+                    case Open _ -> then instanceof Rolling || then instanceof Bridging;
+                    case Rolling _ -> then instanceof Bridging;
+                    case Closed _ -> false;
+                };
+    }
+
+    /** The segment that a takeover would now look in for new writes; null if none are taken. */
+    default @Nullable OpenSegment current() {
+        return switch (this) {
+            case Open(OpenSegment segment) -> segment;
+            case Rolling rolling -> rolling.old();
+            case Bridging bridging -> bridging.old();
+            case Announced announced -> announced.next();
+            case Linking _, Closed _ -> null;
+        };
+    }
+
+    /** The segment that takes a copy of each batch, and in which it must be durable too. */
+    default @Nullable OpenSegment bridged() {
+        return switch (this) {
+            case Rolling rolling -> rolling.next();
+            case Bridging bridging -> bridging.next();
+            case Open _, Announced _, Linking _, Closed _ -> null;
+        };
+    }
+
+    /** The link that has yet to commit. */
+    default @Nullable Link link() {
+        return null;
+    }
+
+    /** The segment that {@link #link} adds. */
+    default @Nullable OpenSegment next() {
+        return null;
+    }
+
+    default List<OpenSegment> segments() {
+        return switch (this) {
+            case Open(OpenSegment segment) -> List.of(segment);
+            case Rolling rolling -> List.of(rolling.old(), rolling.next());
+            case Bridging bridging -> List.of(bridging.old(), bridging.next());
+            case Linking linking -> List.of(linking.next());
+            case Announced announced -> List.of(announced.next());
+            case Closed _ -> List.of();
+        };
+    }
+}

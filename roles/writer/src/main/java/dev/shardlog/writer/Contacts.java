@@ -1,0 +1,107 @@
+package dev.shardlog.writer;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.Contact;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.MetadataProtocol.Knock;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Measures whether this writer reaches each backend's servers, even while it has nothing to write. That tells a bad link,
+ * which another writer may not have, from a bad backend. It knocks at the few servers that answered last, and at all of
+ * them once those fall silent.
+ */
+final class Contacts {
+    private final class Link {
+        /** By server, on the clock that stands still in a pause. */
+        final Map<String, Long> answeredNs = new HashMap<>();
+
+        long heardNs = loop.awakeNs();
+        long sinceNs = heardNs;
+        boolean everHeard;
+
+        void heard(long atNs) {
+            if (!everHeard || atNs - heardNs >= loop.timings().linkSilence().toNanos()) {
+                sinceNs = atNs;
+            }
+            heardNs = everHeard ? Math.max(heardNs, atNs) : atNs;
+            everHeard = true;
+        }
+
+        Contact contact() {
+            return new Contact(
+                    Duration.ofNanos(loop.awakeNs() - heardNs),
+                    everHeard ? Duration.ofNanos(heardNs - sinceNs).plusMillis(1) : Duration.ZERO);
+        }
+    }
+
+    private final Loop loop;
+    private final Network network;
+    private final Metadata metadata;
+    private final Map<String, Link> links = new HashMap<>();
+
+    Contacts(Loop loop, Network network, Metadata metadata) {
+        this.loop = loop;
+        this.network = network;
+        this.metadata = metadata;
+        loop.every(
+                loop.timings().knockGap(),
+                () -> metadata.state().backends().values().forEach(this::knock));
+    }
+
+    boolean reaches(String backend) {
+        return linkTo(backend).contact().isWithin(loop.timings().linkSilence());
+    }
+
+    /** The backend has got on with this writer's appends, behind which knocks may be queued. */
+    void progressed(String backend) {
+        linkTo(backend).heard(loop.awakeNs());
+    }
+
+    void report(Map<String, Long> figures) {
+        links.forEach((backend, link) -> link.contact().report(backend, figures));
+    }
+
+    private Link linkTo(String backend) {
+        return links.computeIfAbsent(backend, unknown -> new Link());
+    }
+
+    private void knock(BackendSpec backend) {
+        Link link = linkTo(backend.name());
+        List<Member> servers = metadata.state().members().values().stream()
+                .filter(member -> member.up() && member.backend().equals(backend.name()))
+                .sorted(Comparator.comparing(
+                        (Member server) -> link.answeredNs.get(server.name()),
+                        Comparator.nullsLast(Comparator.reverseOrder())))
+                .toList();
+        boolean calm = link.contact()
+                .isWithin(loop.timings().knockGap().multipliedBy(3).dividedBy(2));
+        for (Member server : calm ? servers.stream().limit(backend.quorum() + 1).toList() : servers) {
+            loop.when(
+                    network.call(server.address(), new Knock(), loop.timings().backendSilence()),
+                    done -> answered(link, server, backend.quorum()),
+                    failure -> {
+                        if (failure.kind() == Failure.Kind.RETRYABLE) {
+                            answered(link, server, backend.quorum());
+                        }
+                    });
+        }
+    }
+
+    private void answered(Link link, Member server, int quorum) {
+        link.answeredNs.put(server.name(), loop.awakeNs());
+        link.answeredNs.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(quorum - 1)
+                .findFirst()
+                .ifPresent(link::heard);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.shardlog.writer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.Losses;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.log.Chain;
+import dev.shardlog.log.ChainReader;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.LogTuning;
+import dev.shardlog.log.Segment;
+import dev.shardlog.log.ShardLog;
+import dev.shardlog.log.Takeover;
+import dev.shardlog.loglet.Loglet;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes over each shard that the writer gains, again and again until it has a log or is given up. */
+final class Takeovers {
+    private static final Logger LOG = LoggerFactory.getLogger(Takeovers.class);
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
+    /** Between takeovers of a shard whose stored state is broken. */
+    private static final Duration BROKEN_PAUSE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final ChainReader chains;
+    private final LogTuning tuning;
+    private final SegmentPolicy policy;
+    private final Sightings sightings;
+    private final ShardLog.Owner events;
+
+    Takeovers(
+            Loop loop,
+            Metadata metadata,
+            ChainReader chains,
+            LogTuning tuning,
+            SegmentPolicy policy,
+            Sightings sightings,
+            ShardLog.Owner events) {
+        this.loop = loop;
+        this.metadata = metadata;
+        this.chains = chains;
+        this.tuning = tuning;
+        this.policy = policy;
+        this.sightings = sightings;
+        this.events = events;
+    }
+
+    void begin(List<OwnedShard> gained) {
+        if (!gained.isEmpty()) {
+            gained.forEach(this::takeOver);
+            loop.schedule(loop.timings().slowSeal(), () -> announce(gained));
+        }
+    }
+
+    /** What slows a seal may slow a commit too. With its segment announced, a takeover waits for both at once. */
+    private void announce(List<OwnedShard> gained) {
+        List<Segment> segments = new ArrayList<>();
+        for (OwnedShard owned : gained) {
+            Shard shard = metadata.state().shard(owned.number);
+            if (owned.phase() == OwnedShard.Phase.SEALING
+                    && shard.chain().unended().size() == 1) {
+                policy.destination(shard).ifPresent(first -> {
+                    owned.announcement = Segment.announcement(owned.number, owned.epoch, first);
+                    segments.add(owned.announcement);
+                });
+            }
+        }
+        if (!segments.isEmpty()) {
+            loop.detach(metadata.commit(new ChainCommand.Announce(segments), Loglet.SEAL_TIMEOUT));
+        }
+    }
+
+    private void takeOver(OwnedShard owned) {
+        if (owned.phase() == OwnedShard.Phase.CLOSED) {
+            return;
+        }
+        if (!metadata.knowsTime()) {
+            owned.waitFor("other nodes' clocks, to learn the cluster's time");
+            loop.schedule(PAUSE, () -> takeOver(owned));
+            return;
+        }
+        Chain chain = metadata.state().shard(owned.number).chain();
+        boolean wasInDoubt = Losses.isTailInDoubt(metadata.state(), owned.number);
+        loop.when(
+                new Takeover(loop, chain, chains, tuning, metadata.nowMicros())
+                        .run()
+                        .thenCompose(found -> wasInDoubt || Losses.isTailInDoubt(metadata.state(), owned.number)
+                                ? sightings
+                                        .requireNoneFrom(found.end(), owned, metadata.state())
+                                        .thenApply(none -> found)
+                                : completedFuture(found)),
+                found -> resume(owned, found),
+                failure -> {
+                    LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());
+                    owned.waitFor(failure.getMessage());
+                    loop.schedule(
+                            failure.kind() == Failure.Kind.INTERNAL ? BROKEN_PAUSE : PAUSE, () -> takeOver(owned));
+                });
+    }
+
+    private void resume(OwnedShard owned, Takeover.Inheritance found) {
+        if (owned.phase() == OwnedShard.Phase.CLOSED) {
+            return;
+        }
+        Shard shard = metadata.state().shard(owned.number);
+        Segment announcement = owned.announcement;
+        Optional<Destination> first = Optional.ofNullable(announcement)
+                .map(Destination::of)
+                .filter(announced -> policy.isStillGood(announced, shard))
+                .or(() -> policy.destination(shard));
+        if (first.isEmpty()) {
+            if (shard.chain().open() != null) {
+                owned.findNoHome();
+            }
+            owned.waitFor("enough servers of backend '" + shard.target() + "'");
+            loop.schedule(PAUSE, () -> resume(owned, found));
+            return;
+        }
+        owned.start(new ShardLog(
+                loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement));
+        owned.observe(shard.chain());
+    }
+}
