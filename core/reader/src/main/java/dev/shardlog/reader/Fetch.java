@@ -1,11 +1,13 @@
 package dev.shardlog.reader;
 
 import dev.shardlog.log.Mark;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** Asks a writer what it has released in several shards. It waits up to {@code waitMillis} for any to have news. */
+@Compact
 @WireName("writer.fetch")
 public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fetch.News> {
     /**
@@ -29,5 +31,6 @@ public record Fetch(List<Cursor> cursors, int waitMillis) implements Request<Fet
      *
      * @param unanswered the cursors that the writer cannot answer now
      */
+    @Compact
     public record News(List<Slice> slices, List<Integer> unanswered) {}
 }

@@ -1,10 +1,12 @@
 package dev.shardlog.reader;
 
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
 /** Asks a {@link TailRelay} for released writes of several shards. It waits a short while for any to have news. */
+@Compact
 @WireName("relay.fetch")
 public record RelayFetch(List<Fetch.Cursor> cursors) implements Request<RelayFetch.News> {
     /**
@@ -20,5 +22,6 @@ public record RelayFetch(List<Fetch.Cursor> cursors) implements Request<RelayFet
      *
      * @param unanswered the cursors for which the relay's own read is late, or has failed
      */
+    @Compact
     public record News(List<Slice> slices, List<Integer> unanswered) {}
 }

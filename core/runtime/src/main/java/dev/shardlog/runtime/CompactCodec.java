@@ -109,7 +109,8 @@ final class CompactCodec {
         note(type.getName());
         return switch (type.getCanonicalName()) {
             case "boolean" -> new Form((out, value) -> out.number((Boolean) value ? 1 : 0), in -> in.choice(2) == 1);
-            case "int" -> new Form((out, value) -> out.number((Integer) value), in -> Math.toIntExact(in.number()));
+            case "int", "java.lang.Integer" ->
+                new Form((out, value) -> out.number((Integer) value), in -> Math.toIntExact(in.number()));
             case "long", "java.lang.Long" -> new Form((out, value) -> out.number((Long) value), CompactInput::number);
             case "float" ->
                 new Form(

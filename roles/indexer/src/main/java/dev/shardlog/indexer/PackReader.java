@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
 
@@ -18,10 +22,13 @@ final class PackReader {
         void write(IndexFiles.Identity file, byte[] bytes, int offset, int length) throws IOException;
     }
 
+    private static final int PACKS_AT_ONCE = 4;
+
     private final SnapshotObjects objects;
     private final Worker lane;
     private final Sink sink;
     private final Deque<SnapshotManifest.Entry> unread = new ArrayDeque<>();
+    private final Map<String, CompletableFuture<byte[]>> ahead = new HashMap<>();
     private final CRC32 checksum = new CRC32();
     private long lastEightBytes;
     private long readOfFile;
@@ -45,14 +52,34 @@ final class PackReader {
         return List.copyOf(unread);
     }
 
+    /** Keeps several packs on their way, since one request to a bucket is far slower than a disk or a network. */
     CompletableFuture<Done> readAll() {
-        return isDone() ? Done.now() : readPack().thenCompose(bytes -> readAll());
+        if (isDone()) {
+            return Done.now();
+        }
+        upcoming().forEach(key -> ahead.computeIfAbsent(key, objects::get));
+        return readPack().thenCompose(bytes -> readAll());
+    }
+
+    private Set<String> upcoming() {
+        Set<String> keys = new LinkedHashSet<>();
+        long at = readOfFile;
+        for (SnapshotManifest.Entry entry : unread) {
+            for (; at < entry.file().length(); at += entry.packBytes() - (entry.offset() + at) % entry.packBytes()) {
+                if (keys.add(entry.packAt(at)) && keys.size() == PACKS_AT_ONCE) {
+                    return keys;
+                }
+            }
+            at = 0;
+        }
+        return keys;
     }
 
     /** Returns the pack's size. After a failure, the reader is of no more use. */
     CompletableFuture<Integer> readPack() {
         String key = unread.getFirst().packAt(readOfFile);
-        return objects.get(key)
+        CompletableFuture<byte[]> asked = ahead.remove(key);
+        return (asked != null ? asked : objects.get(key))
                 .thenCompose(pack -> lane.run(() -> {
                     while (!isDone() && unread.getFirst().packAt(readOfFile).equals(key)) {
                         readPiece(unread.getFirst(), key, pack);

@@ -13,9 +13,12 @@ import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides when one partition is committed locally, when it is uploaded and by whom, and what may be deleted.
  *
- * <p>Whoever uploaded last goes on doing so, because only its files match the snapshot's. Another replica steps in if
+ * <p>Whoever uploaded last goes on doing so, because its files match the snapshot's. The others step in one by one if
  * that one is down or late. Two at once are safe: one pointer wins, and the other upload becomes an orphan.
  */
 final class Snapshots {
@@ -141,21 +144,35 @@ final class Snapshots {
     }
 
     private Duration waitBeforeUpload(ClusterState state, long periodMillis) {
+        List<String> uploaders = uploaders(state);
+        int turn = uploaders.contains(around.name()) ? uploaders.indexOf(around.name()) : uploaders.size();
+        long queuedMillis = Math.max(0, turn - 1) * MOST_STRETCHED_MILLIS;
         if (isDamaged()) {
-            return Duration.ofMillis(LEAST_PERIOD_MILLIS);
+            return Duration.ofMillis(LEAST_PERIOD_MILLIS + queuedMillis);
         }
-        List<String> replicas =
-                state.layout().find(partition.id()).orElse(partition).replicas();
-        String usual = current != null ? current.uploader() : replicas.get(partition.id() % replicas.size());
-        Member member = state.members().get(usual);
         if (leading) {
-            return Duration.ofMillis(usual.equals(around.name()) ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS);
+            return Duration.ofMillis(turn == 0 ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS + queuedMillis);
         }
-        if (usual.equals(around.name()) || member == null || !member.up() || !replicas.contains(usual)) {
+        if (turn == 0) {
             return Duration.ofMillis((long) (shareOfPeriod
                     * Math.max(periodMillis, Math.min(MOST_STRETCHED_MILLIS, lastUploadBytes / EASY_BYTES_PER_MILLI))));
         }
-        return Duration.ofMillis(STAND_BY_PERIODS * Math.max(periodMillis, MOST_STRETCHED_MILLIS));
+        return Duration.ofMillis((STAND_BY_PERIODS + turn - 1) * Math.max(periodMillis, MOST_STRETCHED_MILLIS));
+    }
+
+    /** The copies that are up, in their turns: the last uploader, those that share its zone and so its segments, and the rest. */
+    private List<String> uploaders(ClusterState state) {
+        Partition now = state.layout().find(partition.id()).orElse(partition);
+        List<String> copies = new ArrayList<>(now.holders());
+        Collections.rotate(copies, -partition.id());
+        String last = current == null ? "" : current.uploader();
+        return copies.stream()
+                .filter(name -> Stream.ofNullable(state.members().get(name)).anyMatch(Member::up))
+                .sorted(Comparator.comparing((String name) -> !name.equals(last))
+                        .thenComparing(now.joining()::contains)
+                        .thenComparing(
+                                name -> current != null && !state.zoneOf(name).equals(state.zoneOf(last))))
+                .toList();
     }
 
     private void upload(Replica replica) {

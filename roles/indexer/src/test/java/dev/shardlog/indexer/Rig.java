@@ -69,21 +69,20 @@ final class Rig {
     boolean keepsWholeLog;
     long unreadablePosition = -1;
 
+    /** Every indexer is in one zone, unless this names another before it starts. */
+    final Map<String, String> zones = new TreeMap<>();
+
     Rig(long seed, int shards, int indexers) {
+        this(seed, shards, indexers, 2, Math.min(shards, 4 * (indexers % 2 == 0 ? indexers / 2 : indexers)));
+    }
+
+    Rig(long seed, int shards, int indexers, int replicas, int partitions) {
         world = new World(seed);
         bucket = new SimBucket(world);
         NavigableMap<String, Role> expected = new TreeMap<>();
         IntStream.rangeClosed(1, indexers).forEach(n -> expected.put("indexer-" + n, Role.INDEXER));
         state = ClusterState.UNCREATED.apply(new Command.Create(
-                new Settings(
-                        "test",
-                        shards,
-                        2,
-                        Math.min(shards, 4 * (indexers % 2 == 0 ? indexers / 2 : indexers)),
-                        1000,
-                        expected),
-                List.of(),
-                "brokers"));
+                new Settings("test", shards, replicas, partitions, 1000, expected), List.of(), "brokers"));
         IntStream.range(0, shards).forEach(shard -> log.add(new ArrayList<>()));
         SimNode gateway = world.start("gateway");
         client = new SearchClient(gateway, gateway.network(), new FakeMetadata(this, gateway), logOf(gateway)::tails);
@@ -118,7 +117,16 @@ final class Rig {
         Member before = state.members().get(name);
         long replaces = before == null ? 0 : before.incarnation();
         commit(new MemberCommand.Join(
-                new Member(name, Role.INDEXER, "", "", node.address(), "", replaces + 1, Liveness.UP), replaces));
+                new Member(
+                        name,
+                        Role.INDEXER,
+                        zones.getOrDefault(name, ""),
+                        "",
+                        node.address(),
+                        "",
+                        replaces + 1,
+                        Liveness.UP),
+                replaces));
         Presence presence = new Presence() {
             @Override
             public String name() {
