@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,9 +33,8 @@ import org.slf4j.LoggerFactory;
 final class BucketScan {
     private static final Logger LOG = LoggerFactory.getLogger(BucketScan.class);
 
-    /** What a listing has shown: every key, and then the shared objects, the directories and the windows. */
-    private record Listed(
-            Set<String> keys, NavigableSet<Long> sequences, List<Keys.Directory> directories, List<Long> windows) {}
+    /** What a listing has shown: the shared objects, the directories and the windows. */
+    private record Listed(NavigableSet<Long> sequences, List<Keys.Directory> directories, Set<Long> windows) {}
 
     private final Loop loop;
     private final Registry registry;
@@ -88,11 +86,11 @@ final class BucketScan {
         return refreshing.run();
     }
 
-    /** Refreshes, and also forgets what the incarnation's own service has deleted. */
-    CompletableFuture<Done> follow() {
-        return list().thenCompose(listed -> load(listed)
-                .thenCompose(done ->
-                        catalog.noteUnlisted(listed.keys(), watermark.get().sequence())
+    /** Adds the new windows of an incarnation that is up, and forgets those that it has packed. */
+    CompletableFuture<Done> followWindows() {
+        return list(Keys.windows(catalog.incarnation()))
+                .thenCompose(listed -> load(listed)
+                        .thenCompose(done -> catalog.noteUnlistedWindows(listed.windows())
                                 ? Slices.forEach(loop, catalog.segments(), catalog::forgetMissing)
                                 : Done.now()));
     }
@@ -212,10 +210,14 @@ final class BucketScan {
     }
 
     private CompletableFuture<Listed> list() {
-        return store.listAll(Keys.log(catalog.incarnation()), "").thenApply(items -> {
-            Listed listed = new Listed(new HashSet<>(), new TreeSet<>(), new ArrayList<>(), new ArrayList<>());
+        return list(Keys.log(catalog.incarnation()));
+    }
+
+    private CompletableFuture<Listed> list(String prefix) {
+        return store.listAll(prefix, "").thenApply(items -> {
+            Listed listed = new Listed(new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
             for (Bucket.Item item : items) {
-                listed.keys().add(item.key());
+
                 Keys.parseWindow(item.key()).ifPresent(listed.windows()::add);
                 Keys.parseDirectory(item.key()).ifPresent(listed.directories()::add);
                 Keys.parseSequence(item.key()).ifPresent(listed.sequences()::add);

@@ -85,7 +85,10 @@ final class Cleaner {
             if (context.standsByFor(survey.catalog().incarnation())) {
                 continue;
             }
-            deletes.add(deleteGarbage(survey)
+            CompletableFuture<Done> released = survey.catalog().takeNewWindows()
+                    ? survey.raiseWatermark().thenCompose(raised -> survey.releaseMerged())
+                    : Done.now();
+            deletes.add(released.thenCompose(done -> deleteGarbage(survey))
                     .thenCompose(done -> survey.catalog()
                                     .hasGarbageFrom(survey.watermark().get().sequence())
                             ? survey.raiseWatermark().thenCompose(raised -> deleteGarbage(survey))

@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 
 /** Extents of one segment in the order of their offsets. Any two hold the same blocks, or none in common. */
 final class ExtentList {
+    private static final int NEAR_END = 6;
+
     private final List<Extent> sorted = new ArrayList<>();
     private long bytes;
 
@@ -57,11 +59,9 @@ final class ExtentList {
 
     /** The number of extents that start at or below an offset. */
     private int countUpTo(long offset) {
-        if (sorted.isEmpty() || sorted.getLast().offset() <= offset) {
-            return sorted.size();
-        }
-        int low = 0;
         int high = sorted.size();
+        // Most searches are for a new run's place, which is at the end or just before it.
+        int low = high > NEAR_END && sorted.get(high - NEAR_END).offset() <= offset ? high - NEAR_END : 0;
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (sorted.get(middle).offset() <= offset) {

@@ -112,7 +112,7 @@ final class Extents {
     }
 
     /**
-     * Consecutive extents from the run that covers {@code offset}, until {@code maxBytes} lie beyond that one. Runs that
+     * Consecutive extents from the run that covers {@code offset}, until they hold about {@code maxBytes} from there. Runs that
      * lie side by side make one extent.
      */
     List<Extent> from(long offset, long limit, int maxBytes, int maxCount) {
@@ -121,7 +121,7 @@ final class Extents {
             return List.of();
         }
         List<Extent> chain = new ArrayList<>(List.of(first));
-        long bytes = first.offset() == offset ? first.bytes() : 0;
+        long bytes = first.bytes() * (first.next() - offset) / (first.next() - first.offset());
         while (chain.getLast().next() < limit && bytes < maxBytes && chain.size() < maxCount) {
             Extent extent = best(chain.getLast().next());
             if (extent == null) {

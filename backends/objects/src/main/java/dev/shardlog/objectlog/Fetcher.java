@@ -58,8 +58,8 @@ final class Fetcher {
         this.store = store;
         this.urgent = new BucketQueue(loop, context.bucket(), URGENT_WIDTH, ObjectBackend.STORE_TIMEOUT);
         this.maxLoadingBytes = context.tuning().shareBytes();
-        this.recent = new ObjectCache(context.tuning().shareBytes());
-        this.old = new ObjectCache(context.tuning().shareBytes());
+        this.recent = new ObjectCache(loop, context.tuning().shareBytes());
+        this.old = new ObjectCache(loop, context.tuning().shareBytes());
     }
 
     /** Checks that bytes are exactly an extent's blocks, or throws a {@link Failure} of kind {@code UNKNOWN}. */
@@ -131,8 +131,8 @@ final class Fetcher {
                 .thenCompose(range -> context.copy(
                                 extent.bytes(), () -> range.map(bytes -> blocks(read.segment(), extent, bytes, 0)))
                         .thenApply(blocks -> {
-                            if (range.isPresent() && extent.bytes() > read.maxBytes()) {
-                                old.put(name, range.get());
+                            if (kept == null && range.isPresent() && extent.bytes() > read.maxBytes()) {
+                                old.offer(name, range.get());
                             }
                             return blocks;
                         }));

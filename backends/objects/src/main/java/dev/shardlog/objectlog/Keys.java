@@ -62,7 +62,11 @@ final class Keys {
     }
 
     static String window(long incarnation, long number) {
-        return log(incarnation) + "w-" + HEX.toHexDigits(number);
+        return windows(incarnation) + HEX.toHexDigits(number);
+    }
+
+    static String windows(long incarnation) {
+        return log(incarnation) + "w-";
     }
 
     static Directory directory(long incarnation, long first, long last) {

@@ -7,6 +7,7 @@ import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class ObjectIndex {
     private final long incarnation;
     private final NavigableMap<Long, StoredObject> objects = new TreeMap<>();
     private final NavigableMap<Long, StoredObject> windows = new TreeMap<>();
-    private final NavigableMap<SegmentId, Extents> segments = new TreeMap<>();
+    private final Map<SegmentId, Extents> segments = new LinkedHashMap<>();
     private final NavigableMap<String, Keys.Directory> directories = new TreeMap<>();
     private final NavigableMap<SegmentId, Long> endedAtNs = new TreeMap<>();
     private final NavigableSet<Long> garbage = new TreeSet<>();
@@ -36,6 +37,7 @@ final class ObjectIndex {
     private final Set<String> spentKeys = new LinkedHashSet<>();
 
     private long highestSequence = -1;
+    private boolean hasNewWindows;
 
     ObjectIndex(long incarnation) {
         this.incarnation = incarnation;
@@ -192,18 +194,29 @@ final class ObjectIndex {
     }
 
     /**
-     * Takes what a listing lacks as deleted by the incarnation's own service, and returns whether an object is newly
+     * Takes the windows that a listing lacks as deleted by the incarnation's own service, and returns whether one is newly
      * {@link StoredObject#missing}. A later listing can undo that.
      */
-    boolean noteUnlisted(Set<String> listed, long watermark) {
-        garbage.headSet(watermark).removeIf(sequence -> !listed.contains(Keys.shared(incarnation, sequence)));
-        spentKeys.retainAll(listed);
-        List<StoredObject> unlisted = Stream.concat(
-                        objects.headMap(watermark).values().stream(), windows.values().stream())
-                .filter(object -> !object.missing && !listed.contains(object.key))
+    boolean noteUnlistedWindows(Set<Long> listed) {
+        spentKeys.removeIf(key -> Keys.parseWindow(key).stream().anyMatch(number -> !listed.contains(number)));
+        List<StoredObject> unlisted = windows.values().stream()
+                .filter(window -> !window.missing && !listed.contains(window.sequence))
                 .toList();
-        unlisted.forEach(object -> object.missing = true);
+        unlisted.forEach(window -> window.missing = true);
         return !unlisted.isEmpty();
+    }
+
+    /** Notes that a window may replace shared objects. */
+    void verified(StoredObject window) {
+        window.verified = true;
+        hasNewWindows = true;
+    }
+
+    /** Whether one was verified since the last call. */
+    boolean takeNewWindows() {
+        boolean had = hasNewWindows;
+        hasNewWindows = false;
+        return had;
     }
 
     /** The bytes of the segments that have been ended for so long, and are not packed yet. */

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps the catalogs of the incarnations that this service would inherit nearly up to date. When one dies, only its
+ * Keeps up with the windows of the incarnations that this service would inherit. When one dies, only its
  * last seconds are left to load, however long it has run.
  */
 final class Standby {
@@ -31,7 +31,7 @@ final class Standby {
                 .filter(server -> context.standsByFor(server.incarnation()))
                 .map(server -> scans.of(server.incarnation()))
                 .filter(scan -> scan.watermark().hasChangedWithin(context.loop(), IDLE_AFTER))
-                .map(BucketScan::follow)
+                .map(BucketScan::followWindows)
                 .toList());
     }
 }

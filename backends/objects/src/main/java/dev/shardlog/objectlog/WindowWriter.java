@@ -129,7 +129,7 @@ final class WindowWriter {
                 .thenCompose(built -> puts.put(key, built.contents()).thenAccept(sound -> {
                     if (sound) {
                         StoredObject object = catalog.addWindow(built.table());
-                        object.verified = true;
+                        catalog.verified(object);
                         fetcher.remember(object, built.contents());
                         report(draft, built.table());
                     }

@@ -26,7 +26,7 @@ class WindowTest {
 
     private void writeAndMerge(int objects) {
         scene.write(objects, appender, neighbour);
-        scene.until("only windows are left", () -> scene.shared().isEmpty());
+        scene.until("only windows are left", () -> bucket.keys(Keys.LOG).equals(scene.windows()));
     }
 
     @Test

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.core.async.AsyncRequestBody;
-import software.amazon.awssdk.core.async.AsyncResponseTransformer;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3AsyncClient;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
@@ -181,9 +180,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
                 general,
                 steering.choose(root + key, loop.nowNs()),
                 s3 -> s3.getObject(
-                                get -> get.bucket(config.name()).key(root + key).range(range),
-                                AsyncResponseTransformer.toBytes())
-                        .thenApply(found -> Optional.of(found.asByteArrayUnsafe()))
+                                get -> get.bucket(config.name()).key(root + key).range(range), new WholeBody())
+                        .thenApply(Optional::of)
                         .exceptionallyCompose(error -> S3Errors.isAbsentKey(S3Errors.unwrap(error))
                                 ? CompletableFuture.completedFuture(Optional.empty())
                                 : failedFuture(error)));
