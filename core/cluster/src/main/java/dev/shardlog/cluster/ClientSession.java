@@ -3,6 +3,7 @@ package dev.shardlog.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.MemberSeeker.Served;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.Stamp;
 import dev.shardlog.runtime.Failure;
@@ -18,7 +19,7 @@ final class ClientSession {
 
     /** Sends copies of one command until one is answered, or this long has passed. */
     interface Sender {
-        CompletableFuture<Outcome> send(Stamp stamp, Duration limit);
+        CompletableFuture<Served<Outcome>> send(Stamp stamp, Duration limit);
     }
 
     private final Loop loop;
@@ -32,7 +33,7 @@ final class ClientSession {
     }
 
     /** A command that an order has overtaken is issued again, but only while its caller still waits for it. */
-    CompletableFuture<Outcome> issue(Sender sender, long knownVersion, Duration patience) {
+    CompletableFuture<Served<Outcome>> issue(Sender sender, long knownVersion, Duration patience) {
         if (awaited.size() >= MAX_AWAITED) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many metadata commits are waiting"));
         }
@@ -41,10 +42,13 @@ final class ClientSession {
         awaited.add(number);
         return sender.send(new Stamp(id, number, awaited.first(), knownVersion), patience)
                 .whenComplete((outcome, error) -> awaited.remove(number))
-                .thenCompose(outcome -> outcome.refusal() != null
-                                && outcome.refusal().overtaken()
-                                && !loop.hasElapsed(startNs, patience)
-                        ? issue(sender, outcome.delta().version(), patience.minusNanos(loop.nowNs() - startNs))
-                        : completedFuture(outcome));
+                .thenCompose(served -> {
+                    Outcome outcome = served.answer();
+                    return outcome.refusal() != null
+                                    && outcome.refusal().overtaken()
+                                    && !loop.hasElapsed(startNs, patience)
+                            ? issue(sender, outcome.delta().version(), patience.minusNanos(loop.nowNs() - startNs))
+                            : completedFuture(served);
+                });
     }
 }

@@ -2,115 +2,115 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Hedge;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the metadata member that will serve a request, starting with the one that last did.
- *
- * <p>A refusal moves on to the next member. So does silence, but the silent attempt stays open and may still win. A
- * paused member therefore costs little, and a slow one is not asked over and over.
+ * Finds a metadata member that will serve a request. Any follower passes a request on to the leader, so one that this node can
+ * reach is enough. The leader is asked first only because that saves a hop.
  */
 final class MemberSeeker {
-    /** How long a request is tried before it fails as {@code UNKNOWN}. */
-    static final Duration LIMIT = Duration.ofSeconds(2);
+    /** An answer, and the member that gave it. */
+    record Served<R>(Address member, R answer) {}
 
-    private static final Duration PAUSE = Duration.ofMillis(15);
+    private static final Duration LEAST_RETRY = Duration.ofMillis(10);
+    private static final Duration MOST_RETRY = Duration.ofMillis(30);
+
+    /** A copy of a request ends up at the same leader, which may be slow only because it is busy. */
+    private static final int REQUESTS_PER_HEDGE = 4;
 
     private final Loop loop;
     private final Network network;
-    private final Supplier<List<Address>> known;
-    private final Duration patience;
-    private Address favourite;
+    private final Timings timings;
+    private final PeerHealth<Address> health;
+    private final Hedge<Address> requests;
+    private final Hedge<Address> polls;
 
-    /** Silence for {@code patience} moves a request on. */
-    MemberSeeker(Loop loop, Network network, Supplier<List<Address>> known, Duration patience) {
+    /** Rotated at random, which spreads the nodes' polls over the members. */
+    private List<Address> members = List.of();
+
+    private @Nullable Address leader;
+
+    MemberSeeker(Loop loop, Network network, List<Address> members) {
         this.loop = loop;
         this.network = network;
-        this.known = known;
-        this.patience = patience;
-        this.favourite = known.get().get(loop.random().nextInt(known.get().size()));
+        this.timings = loop.timings();
+        Duration hedge = timings.metadataHedge();
+        Duration poll = timings.feedPoll().plus(hedge);
+        this.health = new PeerHealth<>(
+                loop,
+                new PeerHealth.Policy(
+                        timings.heartbeat().multipliedBy(2), 2, hedge, timings.election(), timings.metadataCall()));
+        this.requests = new Hedge<>(
+                loop,
+                new Hedge.Policy(hedge, hedge.multipliedBy(2), REQUESTS_PER_HEDGE, LEAST_RETRY, MOST_RETRY),
+                health);
+        this.polls = new Hedge<>(loop, new Hedge.Policy(poll, poll, 1, LEAST_RETRY, hedge), health);
+        setMembers(members);
     }
 
-    /** The member that served last. */
-    Address favourite() {
-        return favourite;
+    void setMembers(List<Address> now) {
+        if (now.size() != members.size() || !members.containsAll(now)) {
+            members.stream().filter(member -> !now.contains(member)).forEach(health::forget);
+            List<Address> rotated = new ArrayList<>(now);
+            Collections.rotate(rotated, loop.random().nextInt(now.size()));
+            members = rotated;
+        }
     }
 
-    <R> CompletableFuture<R> call(Request<R> request) {
-        return call(request, LIMIT);
+    /** Notes whom a member has named as its leader. */
+    void noteLeader(@Nullable Address named) {
+        leader = named == null ? leader : named;
     }
 
-    <R> CompletableFuture<R> call(Request<R> request, Duration limit) {
-        Search<R> search = new Search<>(request, limit);
-        search.ask(Math.max(0, search.members.indexOf(favourite)));
-        return search.result;
+    /** For the leader. It fails as {@code UNKNOWN} after {@code limit}. */
+    <R> CompletableFuture<Served<R>> call(Request<R> request, Duration limit) {
+        List<Address> order = new ArrayList<>(members);
+        Collections.rotate(order, -Math.max(0, order.indexOf(leader)));
+        return seek(requests, order, request, timings.election(), limit);
     }
 
-    private final class Search<R> {
-        final CompletableFuture<R> result = new CompletableFuture<>();
-        final List<Address> members = known.get();
-        private final Request<R> request;
-        private final Duration limit;
-        private final long startNs = loop.nowNs();
-        private final int[] unanswered = new int[members.size()];
-        private final long[] askedNs = new long[members.size()];
-        private Loop.Timer next = () -> {};
-        private int attempts;
-        private String lastRefusal = "";
+    /** A long poll, for any member. */
+    <R> CompletableFuture<Served<R>> poll(Request<R> request) {
+        return seek(polls, members, request, timings.metadataSilence(), timings.metadataCall());
+    }
 
-        Search(Request<R> request, Duration limit) {
-            this.limit = limit;
-            this.request = request;
-        }
+    /** For one member, which answers at once if it is well. */
+    <R> CompletableFuture<R> ping(Address member, Request<R> request) {
+        return health.watch(member, network.call(member, request, timings.nodeSilence()));
+    }
 
-        void ask(int member) {
-            if (loop.hasElapsed(startNs, limit)) {
-                result.completeExceptionally(Failure.unknown("the metadata store did not answer" + lastRefusal));
-                return;
+    /** A request or its answer may be lost, so a silent member is asked again, ever more seldom. Its first attempt may still win. */
+    private <R> CompletableFuture<Served<R>> seek(
+            Hedge<Address> hedge, List<Address> order, Request<R> request, Duration resendAfter, Duration limit) {
+        CompletableFuture<Served<R>> result = new CompletableFuture<>();
+        long startNs = loop.nowNs();
+        Hedge.Attempt<Address, Served<R>> attempt = (member, again) -> {
+            if (result.isDone()) {
+                return result;
             }
-            if (unanswered[member] > 0
-                    && !loop.hasElapsed(askedNs[member], patience.multipliedBy(1L << unanswered[member]))) {
-                moveOn(member, PAUSE);
-                return;
-            }
-            int attempt = ++attempts;
-            unanswered[member]++;
-            askedNs[member] = loop.nowNs();
-            moveOn(member, patience);
-            loop.when(
-                    network.call(members.get(member), request, LIMIT),
-                    answer -> served(member, answer),
-                    failure -> refused(member, attempt, failure));
-        }
-
-        private void served(int member, R answer) {
-            if (!result.isDone()) {
-                next.cancel();
-                favourite = members.get(member);
-                result.complete(answer);
-            }
-        }
-
-        private void refused(int member, int attempt, Failure failure) {
-            unanswered[member]--;
-            lastRefusal = ": " + failure.getMessage();
-            if (!failure.isTransient()) {
-                next.cancel();
-                result.completeExceptionally(failure);
-            } else if (attempt == attempts && !result.isDone()) {
-                moveOn(member, attempts < members.size() ? Duration.ZERO : PAUSE);
-            }
-        }
-
-        private void moveOn(int from, Duration delay) {
-            next.cancel();
-            next = loop.schedule(delay, () -> ask((from + 1) % members.size()));
-        }
+            CompletableFuture<Served<R>> call = network.call(member, request, timings.metadataCall())
+                    .thenApply(answer -> new Served<>(member, answer));
+            loop.when(call, result::complete, failure -> {});
+            return loop.within(resendAfter.plusNanos((loop.nowNs() - startNs) / 2), "the call", call);
+        };
+        loop.when(
+                hedge.within(limit, order, attempt),
+                result::complete,
+                failure -> result.completeExceptionally(
+                        failure.isTransient()
+                                ? Failure.unknown("the metadata store did not answer: " + failure.getMessage())
+                                : failure));
+        return result;
     }
 }

@@ -1,23 +1,29 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
-import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps this run of a node in the cluster's list of members, and sends its heartbeats. Construct it on its loop. */
 public final class Membership implements Presence {
-    /** The time from one heartbeat's answer to the next heartbeat. */
-    public static final Duration HEARTBEAT = Duration.ofMillis(100);
-
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     private final Loop loop;
     private final MetadataClient metadata;
+
+    /** When each member last answered a heartbeat, by {@link Loop#awakeNs}. */
+    private final Map<Address, Long> answeredNs = new HashMap<>();
+
     private volatile Member self;
     private volatile Condition condition = Condition.STARTING;
     private boolean listed;
@@ -32,7 +38,7 @@ public final class Membership implements Presence {
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
-        loop.schedule(HEARTBEAT, this::beat);
+        loop.every(loop.timings().heartbeat(), this::beat);
     }
 
     @Override
@@ -89,18 +95,27 @@ public final class Membership implements Presence {
     }
 
     private void joinEnded() {
-        loop.schedule(HEARTBEAT, () -> {
+        loop.schedule(loop.timings().heartbeat(), () -> {
             joining = false;
             reconcile();
         });
     }
 
     private void beat() {
-        Runnable again = () -> loop.schedule(HEARTBEAT, this::beat);
-        if (listed) {
-            loop.after(metadata.heartbeat(name(), incarnation(), metadata.withProblems(condition)), again);
-        } else {
-            again.run();
+        Condition said = metadata.withProblems(condition);
+        answeredNs.keySet().retainAll(metadata.members());
+        for (Address member : listed ? metadata.members() : List.<Address>of()) {
+            long sinceAnswerNs = loop.awakeNs() - answeredNs.computeIfAbsent(member, unasked -> loop.awakeNs());
+            long ageNs = Math.max(
+                    0, sinceAnswerNs - loop.timings().overdueHeartbeat().toNanos());
+            loop.when(
+                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs)),
+                    done -> answeredNs.put(member, loop.awakeNs()),
+                    failure -> {
+                        if (failure.kind() == Failure.Kind.RETRYABLE) {
+                            answeredNs.put(member, loop.awakeNs());
+                        }
+                    });
         }
     }
 }

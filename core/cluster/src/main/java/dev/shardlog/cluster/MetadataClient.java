@@ -3,6 +3,7 @@ package dev.shardlog.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.MemberSeeker.Served;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
@@ -11,17 +12,20 @@ import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Timings;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -32,31 +36,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a copy of the {@link ClusterState} by applying the patches that the members ship, whether on the feed or with
- * the answer to a commit, a sync or a heartbeat. Construct it on its loop; it starts to follow at once.
+ * the answer to a commit or a sync. Construct it on its loop; it starts to follow at once.
  *
  * <p>In a large cluster most nodes get the patches from a relay instead ({@link FeedTree}), and only versions from the
  * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
  */
 public final class MetadataClient implements Metadata {
-    private static final Duration PATIENCE = Duration.ofMillis(100);
-    private static final Duration REACHABLE_FOR = Duration.ofMillis(1500);
-    private static final Duration DIRECT_TIMEOUT = Duration.ofMillis(500);
     private static final Duration SHORTEST_FETCH = Duration.ofMillis(500);
     private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
-    private static final Duration RELAY_PATIENCE = Duration.ofMillis(25);
-    private static final Duration SHUN_RELAY_FOR = Duration.ofSeconds(2);
     private static final int MAX_SYNC_ROUNDS = 4;
 
     private final Loop loop;
     private final Network network;
     private final List<Address> configured;
-    private final MemberSeeker leader;
-    private final MemberSeeker feed;
+    private final Timings timings;
+    private final MemberSeeker seeker;
     private final Trigger syncRound;
     private final GrowingTimeout fetchTimeout;
     private final Release release;
@@ -103,8 +103,8 @@ public final class MetadataClient implements Metadata {
         this.network = network;
         this.configured = List.copyOf(members);
         this.members = configured;
-        this.leader = new MemberSeeker(loop, network, () -> this.members, PATIENCE);
-        this.feed = new MemberSeeker(loop, network, () -> this.members, MetadataProtocol.POLL_HOLD.plus(PATIENCE));
+        this.timings = loop.timings();
+        this.seeker = new MemberSeeker(loop, network, configured);
         this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
         this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
         this.sibling = sibling;
@@ -114,7 +114,9 @@ public final class MetadataClient implements Metadata {
         this.copy = new StateCopy(loop, release);
         this.clock = sibling == null ? new ClusterClock(loop, network, this::state) : sibling.clock;
         copy.onChange(this::noticeMembers);
-        loop.every(DIRECT_TIMEOUT, () -> reachable = reachable && !loop.hasElapsed(answeredNs, REACHABLE_FOR));
+        loop.every(
+                timings.feedPoll(),
+                () -> reachable = reachable && !loop.hasElapsed(answeredNs, timings.metadataSilence()));
     }
 
     @Override
@@ -130,7 +132,7 @@ public final class MetadataClient implements Metadata {
     /** After a refusal too, {@link #state} is at least the state that refused the command. */
     @Override
     public CompletableFuture<ClusterState> commit(Command command) {
-        return commit(command, MemberSeeker.LIMIT);
+        return commit(command, timings.metadataCall());
     }
 
     @Override
@@ -138,17 +140,21 @@ public final class MetadataClient implements Metadata {
         // A command says which version its sender knew, and one that knew none could be of any age.
         CompletableFuture<ClusterState> known = state().isCreated()
                 ? completedFuture(state())
-                : leader.call(new SyncState(0), patience).thenCompose(delta -> absorb(delta, leader));
+                : seeker.call(new SyncState(0), patience).thenCompose(this::absorb);
         return known.thenCompose(seen -> {
             release.requireAllowed(command, seen);
             long since = since();
             return session.issue(
-                            (stamp, limit) -> leader.call(new CommitCommand(command, stamp, since), limit),
+                            (stamp, limit) -> seeker.call(new CommitCommand(command, stamp, since), limit),
                             seen.version(),
                             patience)
-                    .thenCompose(outcome -> {
+                    .thenCompose(served -> {
+                        Outcome outcome = served.answer();
                         Refusal refusal = outcome.refusal();
-                        return loop.within(patience, "fetching the metadata", reach(outcome.delta(), since))
+                        return loop.within(
+                                        patience,
+                                        "fetching the metadata",
+                                        reach(new Served<>(served.member(), outcome.delta()), since))
                                 .thenCompose(now ->
                                         refusal == null ? completedFuture(now) : failedFuture(refusal.failure()));
                     });
@@ -163,7 +169,7 @@ public final class MetadataClient implements Metadata {
             nextSync = round;
             syncRound.request();
         }
-        return loop.within(MemberSeeker.LIMIT, "reading the metadata", round);
+        return loop.within(timings.metadataCall(), "reading the metadata", round);
     }
 
     @Override
@@ -187,7 +193,7 @@ public final class MetadataClient implements Metadata {
 
     @Override
     public CompletableFuture<Map<String, Condition>> conditions() {
-        return leader.call(new ListConditions());
+        return seeker.call(new ListConditions(), timings.metadataCall()).thenApply(Served::answer);
     }
 
     /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
@@ -247,20 +253,26 @@ public final class MetadataClient implements Metadata {
         });
     }
 
-    CompletableFuture<ClusterState> heartbeat(String node, long incarnation, Condition condition) {
-        long since = since();
-        return leader.call(new NodeHeartbeat(node, incarnation, condition, since))
-                .thenCompose(delta -> {
-                    // A long fetch must not hold up the next heartbeat.
-                    loop.detach(reach(delta, since));
-                    return completedFuture(state());
-                });
+    List<Address> members() {
+        return members;
+    }
+
+    /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
+    CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
+        return seeker.ping(member, beat).thenApply(delta -> {
+            noteAnswer(delta);
+            if (delta.version() > state().version()) {
+                loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
+            }
+            return Done.DONE;
+        });
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
         List<Address> asked = members;
         List<CompletableFuture<T>> answers = asked.stream()
-                .map(member -> network.call(member, request, DIRECT_TIMEOUT)
+                .map(member -> network.call(
+                                member, request, timings.metadataCall().dividedBy(4))
                         .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
                 .toList();
         return Futures.all(answers).thenApply(all -> {
@@ -282,7 +294,7 @@ public final class MetadataClient implements Metadata {
         syncRounds++;
         long since = since();
         loop.when(
-                leader.call(new SyncState(since))
+                seeker.call(new SyncState(since), timings.metadataCall())
                         .whenComplete((delta, error) -> {
                             syncRounds--;
                             syncRound.request();
@@ -296,13 +308,16 @@ public final class MetadataClient implements Metadata {
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    feed.call(new FollowCommands(state().version())).thenCompose(delta -> absorb(delta, feed)),
+                    seeker.poll(new FollowCommands(state().version())).thenCompose(this::absorb),
                     now -> follow(),
-                    failure -> loop.schedule(PATIENCE, this::follow));
+                    failure -> loop.schedule(timings.metadataHedge(), this::follow));
             return;
         }
         loop.after(
-                network.call(from, new RelayCommands(state().version()), MetadataProtocol.POLL_HOLD.plus(PATIENCE))
+                network.call(
+                                from,
+                                new RelayCommands(state().version()),
+                                timings.feedPoll().plus(timings.metadataHedge()))
                         .whenComplete((delta, error) -> {
                             if (error != null || !copy.apply(delta)) {
                                 avoidRelay();
@@ -319,7 +334,7 @@ public final class MetadataClient implements Metadata {
     }
 
     private void avoidRelay() {
-        avoidsRelayUntilNs = loop.nowNs() + SHUN_RELAY_FOR.toNanos();
+        avoidsRelayUntilNs = loop.nowNs() + timings.metadataCall().toNanos();
     }
 
     /** The version after which the leader's answer should carry the patches. */
@@ -328,27 +343,37 @@ public final class MetadataClient implements Metadata {
     }
 
     /** Completes once {@link #state} has reached the version in the leader's answer to a request with {@code since}. */
-    private CompletableFuture<ClusterState> reach(Delta delta, long since) {
+    private CompletableFuture<ClusterState> reach(Served<Delta> served, long since) {
+        Delta delta = served.answer();
         if (since != MetadataProtocol.VERSION_ONLY || delta.version() <= state().version()) {
-            return absorb(delta, leader);
+            return absorb(served);
         }
-        noteAnswer();
-        return loop.within(RELAY_PATIENCE, "the relay", copy.reaching(delta.version()))
+        noteAnswer(delta);
+        return awaitFeed(
+                delta.version(),
+                () -> seeker.call(new SyncState(state().version()), timings.metadataCall())
+                        .thenCompose(this::absorb));
+    }
+
+    private CompletableFuture<ClusterState> awaitFeed(long version, Supplier<CompletableFuture<ClusterState>> ifLate) {
+        return loop.within(timings.feedLag(), "the feed", copy.reaching(version))
                 .exceptionallyCompose(late -> {
                     avoidRelay();
-                    return leader.call(new SyncState(state().version())).thenCompose(full -> absorb(full, leader));
+                    return ifLate.get();
                 });
     }
 
-    private void noteAnswer() {
+    private void noteAnswer(Delta delta) {
+        seeker.noteLeader(delta.leader());
         reachable = true;
         answeredNs = loop.nowNs();
     }
 
     /** Completes once {@link #state} has reached the delta's version. */
-    private CompletableFuture<ClusterState> absorb(Delta delta, MemberSeeker source) {
-        noteAnswer();
-        return catchUp(source.favourite(), delta.version(), !copy.apply(delta));
+    private CompletableFuture<ClusterState> absorb(Served<Delta> served) {
+        Delta delta = served.answer();
+        noteAnswer(delta);
+        return catchUp(served.member(), delta.version(), !copy.apply(delta));
     }
 
     /** What is lacking may be large, so one step runs at a time, whoever waits for it. */
@@ -394,6 +419,7 @@ public final class MetadataClient implements Metadata {
         if (!now.members().equals(listed)) {
             listed = now.members();
             members = addressesIn(now);
+            seeker.setMembers(members);
             relay = FeedTree.relayOf(name, now);
         }
     }

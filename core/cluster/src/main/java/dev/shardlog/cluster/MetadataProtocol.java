@@ -7,16 +7,15 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What nodes ask of the metadata members. A member that cannot serve a request fails it as {@code RETRYABLE}. */
+/**
+ * What nodes ask of the metadata members. A follower passes on what is for the leader, and a member that cannot serve a request
+ * fails it as {@code RETRYABLE}.
+ */
 public final class MetadataProtocol {
-    /** The longest that a member holds a {@link FollowCommands} when nothing happens. */
-    public static final Duration POLL_HOLD = Duration.ofMillis(300);
-
     /** The largest encoded patch. */
     public static final int MAX_PATCH_BYTES = 4 << 20;
 
@@ -28,8 +27,19 @@ public final class MetadataProtocol {
     /**
      * The patches that follow the caller's version, up to about one piece's worth, so they may end before {@code
      * version}. If there are none although the caller is behind, it needs {@link FetchState}.
+     *
+     * @param leader the member that leads, as far as the sender knows; null in the feed
      */
-    public record Delta(long version, List<Patch> patches) {}
+    public record Delta(
+            long version, List<Patch> patches, @Nullable Address leader) {
+        public Delta(long version, List<Patch> patches) {
+            this(version, patches, null);
+        }
+
+        public Delta ledBy(Address member) {
+            return new Delta(version, patches, member);
+        }
+    }
 
     /**
      * Why a command was not applied, or, with the kind {@code UNKNOWN}, why nobody can tell any more.
@@ -75,9 +85,14 @@ public final class MetadataProtocol {
     @WireName("metadata.fetch-state")
     public record FetchState(long atLeast) implements Request<Piece> {}
 
-    /** To the leader. Its answer backs up the feed, whose member may be paused. */
+    /**
+     * To every member. One that knows of a leader answers with its version, which backs up the feed.
+     *
+     * @param ageNs by how much it is dated back. A node that gets no answers is of no use, however well it is heard, so its
+     *     heartbeats count only as of the member's last answer
+     */
     @WireName("metadata.node-heartbeat")
-    public record NodeHeartbeat(String name, long incarnation, Condition condition, long since)
+    public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs)
             implements Request<Delta> {}
 
     /** From the leader, to a node that has gone quiet. None serves it: saying so is all the answer that is needed. */

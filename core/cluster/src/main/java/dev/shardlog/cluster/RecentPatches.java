@@ -30,7 +30,7 @@ public final class RecentPatches {
     public RecentPatches(Loop loop, int capacity) {
         this.capacity = capacity;
         this.wake = new Trigger(loop, Duration.ofMillis(1), this::answerPolls);
-        loop.every(MetadataProtocol.POLL_HOLD, wake::request);
+        loop.every(loop.timings().feedPoll(), wake::request);
     }
 
     /** Adds the patch that made the next version. */

@@ -21,11 +21,12 @@ public record Timings(double scale) {
         }
         this.scale = scale;
         ascending(
-                "a node is suspected only after several heartbeats", heartbeat().multipliedBy(3), nodeSilence());
-        ascending(
-                "a heartbeat can try every member in time",
-                heartbeat().plus(metadataHedge().multipliedBy(3)),
-                nodeSilence());
+                "a heartbeat may be a little late",
+                heartbeat(),
+                overdueHeartbeat(),
+                heartbeat().multipliedBy(2));
+        ascending("a node is judged only after several heartbeats", heartbeat().multipliedBy(3), steadySilence());
+        ascending("doubt makes the detector slower", steadySilence(), nodeSilence(), patientSilence(), settling());
         ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
         ascending(
                 "a backend is left later than it is returned to",
@@ -33,7 +34,6 @@ public record Timings(double scale) {
                 quickAppend(),
                 slowAppend(),
                 backendSilence());
-        ascending("doubt makes the detector slower", nodeSilence(), patientSilence(), settling());
         ascending(
                 "a leader is replaced only after several heartbeats",
                 raftHeartbeat().multipliedBy(3),
@@ -46,9 +46,24 @@ public record Timings(double scale) {
 
     // The metadata store and its failure detector.
 
-    /** From the answer to a node's heartbeat to its next heartbeat. */
+    /** Between a node's heartbeats. */
     public Duration heartbeat() {
         return millis(100);
+    }
+
+    /** The silence after which the metadata leader asks its followers about a node, and tries the node's port. */
+    public Duration overdueHeartbeat() {
+        return millis(140);
+    }
+
+    /** The silence after which a writer or an object-log service is judged down, if its heartbeats have been steady. */
+    public Duration steadySilence() {
+        return millis(400);
+    }
+
+    /** For how long a late heartbeat earns a node more time, up to {@link #nodeSilence}. */
+    public Duration unsteadyFor() {
+        return millis(10_000);
     }
 
     /** The silence after which the metadata leader judges a node down. */
@@ -73,7 +88,12 @@ public record Timings(double scale) {
 
     /** The silence of a Raft leader after which its followers elect another. */
     public Duration election() {
-        return millis(600);
+        return millis(400);
+    }
+
+    /** How long a candidate waits for votes, and a voter for its candidate, before either stands again. */
+    public Duration candidacy() {
+        return millis(200);
     }
 
     /** The silence of a metadata member after which a request goes to the next one as well. */
@@ -89,6 +109,11 @@ public record Timings(double scale) {
     /** The longest that a member or a relay holds a poll for patches when nothing happens. */
     public Duration feedPoll() {
         return millis(300);
+    }
+
+    /** How long a node waits for a version that it has heard of, before it fetches that from a member. */
+    public Duration feedLag() {
+        return millis(25);
     }
 
     /** The time without an answer after which a node takes the metadata to be out of reach. */

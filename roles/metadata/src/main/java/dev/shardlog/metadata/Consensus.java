@@ -13,9 +13,11 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.exception.CannotReplicateException;
@@ -24,26 +26,33 @@ import io.microraft.exception.NotLeaderException;
 import io.microraft.statemachine.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A member's part in Raft: MicroRaft, assembled on this node's loop, network and store, and applying to a feed. */
 final class Consensus {
+    private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
     private static final int MAX_UNCOMMITTED = 4096;
 
     /** With the largest patches, one append stays below the largest message. */
     private static final int MAX_APPEND_ENTRIES = Network.MAX_MESSAGE_BYTES / MetadataProtocol.MAX_PATCH_BYTES - 2;
 
+    private final Loop loop;
     private final Address self;
     private final MemberStore store;
     private final Feed feed;
     private final Decider decider;
     private final RaftScheduler scheduler;
     private final RaftTransport transport;
+    private final Successors successors;
+    private final Forwarder forwarder;
     private final Machine machine;
     private final RaftNode node;
 
@@ -51,6 +60,7 @@ final class Consensus {
     private ReplicatedState ahead = ReplicatedState.EMPTY;
 
     private int aheadTerm;
+    private @Nullable Address leader;
     private boolean closed;
 
     /** {@code differs} runs if a patch shows that this member's state is not the leader's. */
@@ -68,8 +78,12 @@ final class Consensus {
         this.feed = feed;
         this.decider = new Decider(tuning.release(), tuning.sessionCapacity(), seat.members());
         RaftCodec codec = new RaftCodec(seat.members());
-        this.scheduler = new RaftScheduler(loop, store::lastFlushNs);
-        this.transport = new RaftTransport(loop, network, self, seat.members(), codec, transfers, tuning.release());
+        this.scheduler = new RaftScheduler(loop, store.flushTimes());
+        this.successors = new Successors(loop, store.flushTimes());
+        this.forwarder = new Forwarder(loop, network);
+        this.loop = loop;
+        this.transport =
+                new RaftTransport(loop, network, self, seat.members(), codec, transfers, successors, tuning.release());
         this.machine = new Machine(loop, feed, store.tip().index(), differs);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)
@@ -88,18 +102,20 @@ final class Consensus {
                 })
                 .build();
         this.node = built;
+        scheduler.afterEachTask(this::noticeLeader);
+        loop.execute(this::watchDisk);
         loop.when(
                 built.start(),
                 started -> transport.deliverTo(message -> scheduler.now(() -> built.handle(message))),
                 loop::fail);
     }
 
-    /** In real time: heartbeats and resends every 100 ms, and an election after 600 ms without a leader. */
-    private static RaftConfig config(MetadataTuning tuning) {
+    private RaftConfig config(MetadataTuning tuning) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(6)
-                .setLeaderElectionTimeoutMillis(3000)
+                .setLeaderHeartbeatTimeoutSecs(scheduler.millisOf(loop.timings().election()) / 1000)
+                .setLeaderElectionTimeoutMillis(
+                        scheduler.millisOf(loop.timings().candidacy()))
                 .setRaftNodeReportPublishPeriodSecs(3600)
                 .setCommitCountToTakeSnapshot(tuning.snapshotEvery())
                 .setMaxPendingLogEntryCount(MAX_UNCOMMITTED)
@@ -108,12 +124,46 @@ final class Consensus {
                 .build();
     }
 
+    private void noticeLeader() {
+        RaftEndpoint named = node.getTerm().getLeaderEndpoint();
+        Address now = named == null ? null : (Address) named.getId();
+        if (!Objects.equals(now, leader)) {
+            leader = now;
+            forwarder.leaderChanged();
+        }
+    }
+
+    /** Hands over if this member leads with a limping disk. Commits are refused meanwhile, so it does not try often. */
+    private void watchDisk() {
+        Optional<Address> successor = leads() ? successors.better() : Optional.empty();
+        successor.ifPresent(member -> {
+            LOG.warn("The metadata leader {} has a slow disk, and hands over to {}", self, member);
+            loop.detach(node.transferLeadership(new RaftCodec.Peer(member)).handle((done, refusal) -> Done.DONE));
+        });
+        loop.schedule(
+                successor.isPresent()
+                        ? loop.timings().settling()
+                        : loop.timings().raftHeartbeat(),
+                this::watchDisk);
+    }
+
+    /** The member that this one takes for the leader, which may be itself. */
+    @Nullable
+    Address leader() {
+        return leader;
+    }
+
+    /** Passes a request on to the {@link #leader}, which must be another member. */
+    <R> CompletableFuture<R> forward(Request<R> request) {
+        return forwarder.forward(Objects.requireNonNull(leader), request);
+    }
+
     int term() {
         return node.getTerm().getTerm();
     }
 
     boolean knowsLeader() {
-        return node.getTerm().getLeaderEndpoint() != null;
+        return leader != null;
     }
 
     /** Whether this member believes that it leads. It may have been deposed. */
@@ -161,6 +211,7 @@ final class Consensus {
     void close() {
         closed = true;
         transport.close();
+        forwarder.leaderChanged();
     }
 
     private CompletableFuture<Done> result(CompletableFuture<Ordered<Done>> ordered) {

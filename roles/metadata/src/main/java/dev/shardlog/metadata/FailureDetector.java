@@ -1,102 +1,75 @@
 package dev.shardlog.metadata;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataProtocol.Knock;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.metadata.Heartbeats.Watch;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's judgement of which nodes run. A wrong verdict is safe but moves shards, which adds load and so more
- * silence. It is therefore slower whenever the silence has a likelier cause than death. It is quicker when the
- * node's machine refuses connections to its port, which no load on a running process brings about.
+ * The leader's judgement of which nodes run, from the {@link Heartbeats} that a majority of the members has had. A wrong verdict
+ * is safe but moves shards, which adds load and so more silence. It is therefore slower whenever the silence has a likelier cause
+ * than death. It is quicker when the node's machine refuses connections to its port, which no load on a running process brings
+ * about.
  */
 final class FailureDetector {
-    private static final Duration TICK = Duration.ofMillis(50);
-    private static final long SILENCE_NS = Duration.ofMillis(700).toNanos();
-    private static final long PATIENT_SILENCE_NS = Duration.ofMillis(2500).toNanos();
-
-    /** How long nodes get to find a new leader, before their silence starts to count. */
-    private static final long NEW_LEADER_NS = Duration.ofMillis(300).toNanos();
-
-    /** How long a node that has just joined, or just come back, gets the longer limit. */
-    private static final long SETTLING_NS = Duration.ofSeconds(5).toNanos();
-
-    private static final long KNOCK_AFTER_NS = Membership.HEARTBEAT.toNanos() * 3 / 2;
-    private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(500);
     /** The first may be only an old connection that broke. */
     private static final int REFUSALS_OF_THE_DEAD = 2;
 
-    /** What is known of one run of a node. */
-    private static final class Watch {
-        final long incarnation;
-        long upSinceNs;
-        long silentSinceNs;
-
-        @Nullable
-        Condition heard;
-
-        boolean judging;
-        boolean knocking;
-        int refusals;
-        /** It has outlived its refusals, so they come from something on the way, such as a firewall. */
-        boolean walledOff;
-
-        Watch(long incarnation, long nowNs) {
-            this.incarnation = incarnation;
-            this.upSinceNs = nowNs;
-            this.silentSinceNs = nowNs;
-        }
-    }
+    /** A silence is unusual once it is this many times the node's longest recent one. */
+    private static final int UNUSUAL = 3;
 
     private final Loop loop;
     private final Network network;
+    private final Timings timings;
     private final Consensus consensus;
     private final Feed feed;
-    private final Map<String, Watch> watches = new HashMap<>();
-    private int ledTerm;
+    private final Heartbeats heartbeats;
+    private final Set<String> judging = new HashSet<>();
+    private final Set<String> knocking = new HashSet<>();
 
-    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed) {
+    /** The run of each node that was last judged by its refusals. If it lives, they come from a firewall or the like. */
+    private final Map<String, Long> refusedRuns = new HashMap<>();
+
+    FailureDetector(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
         this.loop = loop;
         this.network = network;
+        this.timings = loop.timings();
         this.consensus = consensus;
         this.feed = feed;
-        loop.every(TICK, this::check);
+        this.heartbeats = heartbeats;
+        loop.every(timings.heartbeat().dividedBy(4), this::check);
     }
 
     void heard(NodeHeartbeat beat) {
-        noticeNewTerm();
-        Member member = feed.state().members().get(beat.name());
-        if (member != null && member.incarnation() == beat.incarnation()) {
-            Watch watch = watch(member);
-            watch.silentSinceNs = loop.awakeNs();
-            watch.heard = beat.condition();
-            watch.walledOff |= watch.refusals >= REFUSALS_OF_THE_DEAD;
-            watch.refusals = 0;
-            if (member.liveness() == Liveness.DOWN) {
-                judge(member, Liveness.UP);
-            }
+        Member member = heartbeats.take(beat);
+        if (member != null && consensus.leads()) {
+            welcomeBack(member);
         }
     }
 
-    /** What the nodes that are up have said to this leader. */
+    /** What the nodes that are up have said last. */
     Map<String, Condition> conditions() {
-        noticeNewTerm();
         Map<String, Condition> conditions = new TreeMap<>();
         for (Member member : feed.state().members().values()) {
-            Condition heard = watch(member).heard;
+            Condition heard = heartbeats.of(member).condition();
             if (member.up() && heard != null) {
                 conditions.put(member.name(), heard);
             }
@@ -106,91 +79,110 @@ final class FailureDetector {
 
     /** Followers watch too, so that they know who has only just joined when they come to lead. */
     private void check() {
-        noticeNewTerm();
-        long nowNs = loop.awakeNs();
-        List<Member> up = new ArrayList<>();
-        List<Member> quiet = new ArrayList<>();
-        for (Member member : feed.state().members().values()) {
-            Watch watch = watch(member);
-            if (member.up()) {
-                up.add(member);
-                if (nowNs - watch.silentSinceNs > SILENCE_NS / 2) {
-                    quiet.add(member);
-                }
-            } else {
-                watch.upSinceNs = nowNs;
-            }
+        List<String> overdue = feed.state().members().values().stream()
+                .filter(member -> member.liveness() != Liveness.LOST && isSilentFor(member, timings.overdueHeartbeat()))
+                .map(Member::name)
+                .toList();
+        if (consensus.leads() && !overdue.isEmpty()) {
+            heartbeats.askOthers(overdue, this::judgeAll);
+            judgeAll();
         }
+    }
+
+    private boolean isSilentFor(Member member, Duration period) {
+        return loop.hasBeenAwake(heartbeats.of(member).heardNs(), period);
+    }
+
+    private void judgeAll() {
         if (!consensus.leads()) {
             return;
         }
-        boolean widespread = quiet.size() > Math.max(2, up.size() / 3) && !isOneWholeZone(quiet, up);
-        for (Member member : up) {
-            Watch watch = watch(member);
-            boolean patient = widespread || nowNs - watch.upSinceNs < SETTLING_NS;
-            long silenceNs = nowNs - watch.silentSinceNs;
-            if (silenceNs > (patient ? PATIENT_SILENCE_NS : SILENCE_NS)) {
-                judge(member, Liveness.DOWN);
-            } else if (silenceNs > KNOCK_AFTER_NS && !watch.knocking && !watch.walledOff) {
-                knock(member, watch);
+        boolean widespread = isSilenceWidespread();
+        for (Member member : feed.state().members().values()) {
+            if (!member.up()) {
+                welcomeBack(member);
+            } else if (isSilentFor(member, timings.overdueHeartbeat())) {
+                Watch watch = heartbeats.of(member);
+                long silenceNs = heartbeats.agreedSilenceNs(watch);
+                if (silenceNs > allowedSilenceNs(member, watch, widespread)) {
+                    judge(member, Liveness.DOWN);
+                } else if (silenceNs > timings.overdueHeartbeat().toNanos()
+                        && refusedRuns.getOrDefault(member.name(), 0L) != member.incarnation()
+                        && knocking.add(member.name())) {
+                    knock(member, REFUSALS_OF_THE_DEAD);
+                }
             }
         }
     }
 
-    /** Then the likeliest cause is the loss of that zone, and not load or the leader's own network. */
-    private static boolean isOneWholeZone(List<Member> quiet, List<Member> up) {
-        String zone = quiet.getFirst().zone();
-        return quiet.size() < up.size()
-                && quiet.equals(
-                        up.stream().filter(member -> member.zone().equals(zone)).toList());
+    private void welcomeBack(Member member) {
+        if (member.liveness() == Liveness.DOWN
+                && heartbeats.of(member).condition() != null
+                && !isSilentFor(member, timings.overdueHeartbeat())) {
+            judge(member, Liveness.UP);
+        }
+    }
+
+    private long allowedSilenceNs(Member member, Watch watch, boolean widespread) {
+        if (widespread || !loop.hasBeenAwake(watch.upSinceNs(), timings.settling())) {
+            return timings.patientSilence().toNanos();
+        }
+        // Writes wait for as long as one of these is silent. The other roles have replicas that answer meanwhile.
+        boolean urgent = member.role() == Role.WRITER || member.role() == Role.OBJECT_LOG;
+        return Math.clamp(
+                UNUSUAL * watch.longestGapNs(),
+                (urgent ? timings.steadySilence() : timings.nodeSilence()).toNanos(),
+                timings.nodeSilence().toNanos());
+    }
+
+    /** Whether so many nodes are quiet that load is the likely cause. One whole zone is more likely lost, and is left out. */
+    private boolean isSilenceWidespread() {
+        List<Member> up =
+                feed.state().members().values().stream().filter(Member::up).toList();
+        List<Member> quiet = up.stream()
+                .filter(member -> isSilentFor(member, timings.steadySilence().dividedBy(2)))
+                .toList();
+        Map<String, Long> sizes = up.stream().collect(groupingBy(Member::zone, counting()));
+        long lostZone = quiet.stream().collect(groupingBy(Member::zone, counting())).entrySet().stream()
+                .filter(zone -> zone.getValue().equals(sizes.get(zone.getKey())) && zone.getValue() > 1)
+                .mapToLong(Map.Entry::getValue)
+                .filter(size -> size < up.size())
+                .max()
+                .orElse(0);
+        return quiet.size() - lostZone > Math.max(2, (up.size() - lostZone) / 3);
     }
 
     /** A node that is slow, paused or cut off lets the call time out. One that fails it sooner is not listening. */
-    private void knock(Member member, Watch watch) {
+    private void knock(Member member, int refusalsLeft) {
         long startNs = loop.nowNs();
-        long silentSinceNs = watch.silentSinceNs;
-        watch.knocking = true;
+        long heardNs = heartbeats.of(member).heardNs();
+        Duration timeout = timings.steadySilence();
         loop.when(
-                network.call(member.address(), new Knock(), KNOCK_TIMEOUT), done -> watch.knocking = false, failure -> {
-                    watch.knocking = false;
+                network.call(member.address(), new Knock(), timeout),
+                done -> knocking.remove(member.name()),
+                failure -> {
                     boolean refused = failure.kind() == Failure.Kind.UNKNOWN
-                            && !loop.hasElapsed(startNs, KNOCK_TIMEOUT)
-                            && watch.silentSinceNs == silentSinceNs;
-                    watch.refusals = refused ? watch.refusals + 1 : 0;
-                    if (watch.refusals >= REFUSALS_OF_THE_DEAD) {
+                            && !loop.hasElapsed(startNs, timeout)
+                            && member.equals(feed.state().members().get(member.name()))
+                            && heartbeats.of(member).heardNs() - heardNs
+                                    < timings.heartbeat().toNanos() / 2;
+                    if (refused && refusalsLeft > 1) {
+                        knock(member, refusalsLeft - 1);
+                        return;
+                    }
+                    knocking.remove(member.name());
+                    if (refused) {
+                        refusedRuns.put(member.name(), member.incarnation());
                         judge(member, Liveness.DOWN);
-                    } else if (refused) {
-                        knock(member, watch);
                     }
                 });
     }
 
-    private void noticeNewTerm() {
-        if (consensus.leads() && consensus.term() != ledTerm) {
-            ledTerm = consensus.term();
-            for (Watch watch : watches.values()) {
-                watch.silentSinceNs = loop.awakeNs() + NEW_LEADER_NS;
-                watch.heard = null;
-            }
-        }
-    }
-
-    private Watch watch(Member member) {
-        Watch watch = watches.get(member.name());
-        if (watch == null || watch.incarnation != member.incarnation()) {
-            watch = new Watch(member.incarnation(), loop.awakeNs());
-            watches.put(member.name(), watch);
-        }
-        return watch;
-    }
-
     private void judge(Member member, Liveness verdict) {
-        Watch watch = watch(member);
-        if (!watch.judging) {
-            watch.judging = true;
+        if (judging.add(member.name())) {
             loop.detach(consensus
                     .commit(new MemberCommand.Judge(member.name(), member.incarnation(), verdict), null)
-                    .whenComplete((applied, error) -> watch.judging = false));
+                    .whenComplete((applied, error) -> judging.remove(member.name())));
         }
     }
 }

@@ -35,6 +35,7 @@ final class MemberStore {
     private final Worker worker;
     private final long compactBytes;
     private final ImageBuilder image;
+    private final FlushTimes flushTimes = new FlushTimes();
     private final List<Change> unflushed = new ArrayList<>();
     private Disk.File file;
 
@@ -43,7 +44,6 @@ final class MemberStore {
 
     private long size;
     private long rewrittenSize;
-    private long lastFlushNs;
     private int nextMark;
     private boolean markUnsynced;
     private boolean installed;
@@ -109,9 +109,8 @@ final class MemberStore {
         return size;
     }
 
-    /** How long the latest flush took. */
-    long lastFlushNs() {
-        return lastFlushNs;
+    FlushTimes flushTimes() {
+        return flushTimes;
     }
 
     /** Whether a scrub has found damage that is not mended yet. */
@@ -154,7 +153,7 @@ final class MemberStore {
         unflushed.clear();
         long startNs = loop.nowNs();
         append(List.of(body));
-        lastFlushNs = loop.nowNs() - startNs;
+        flushTimes.add(loop.nowNs() - startNs);
         if (flushedDuringRewrite != null) {
             flushedDuringRewrite.add(body);
         } else if (size - rewrittenSize > Math.max(compactBytes, rewrittenSize)) {

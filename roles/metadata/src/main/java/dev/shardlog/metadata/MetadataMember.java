@@ -10,6 +10,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
+import dev.shardlog.cluster.MetadataProtocol.Delta;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
 import dev.shardlog.cluster.MetadataProtocol.ListConditions;
@@ -30,6 +31,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,12 +40,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One member of the metadata store. It waits at its {@link Gate}, stores what it learned there, and then runs Raft. */
 public final class MetadataMember {
     /** The parts that exist once the gate is passed. */
-    private record Running(ScopedLoop loop, MemberStore store, Consensus consensus, FailureDetector detector) {}
+    private record Running(
+            ScopedLoop loop, MemberStore store, Consensus consensus, Heartbeats heartbeats, FailureDetector detector) {}
 
     private static final Duration SHORTEST_SCRUB_PAUSE = Duration.ofSeconds(5);
     private static final long SCRUB_BYTES_PER_SECOND = 1 << 20;
@@ -151,7 +156,11 @@ public final class MetadataMember {
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
             Consensus consensus = new Consensus(
                     scope, network, new Image.Seat(members, self), store, feed, transfers, tuning, this::startAgain);
-            running = new Running(scope, store, consensus, new FailureDetector(scope, network, consensus, feed));
+            List<Address> others =
+                    members.stream().filter(member -> !member.equals(self)).toList();
+            Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
+            FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats);
+            running = new Running(scope, store, consensus, heartbeats, detector);
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {
@@ -202,6 +211,9 @@ public final class MetadataMember {
                 HandOver.class,
                 request -> (request.barrier() ? leader().consensus().barrier() : Done.now())
                         .thenApply(committed -> transfers.offer(ImagePieces.of(image()))));
+        network.serve(
+                Heartbeats.AskHeard.class,
+                question -> completedFuture(running().heartbeats().answer(question)));
         network.serve(LocateMember.class, request -> {
             Member member =
                     (gate != null ? gate.storedState() : feed.state()).members().get(request.name());
@@ -222,24 +234,26 @@ public final class MetadataMember {
     }
 
     private void serveNodes() {
-        network.serve(
+        serveAsLeader(
                 CommitCommand.class,
-                request -> leader().consensus()
+                (parts, request) -> parts.consensus()
                         .commit(request.command(), request.stamp())
-                        .thenApply(refusal -> new Outcome(feed.since(request.since()), refusal.orElse(null))));
-        network.serve(
-                SyncState.class, request -> leader().consensus().read().thenApply(read -> feed.since(request.since())));
-        network.serve(NodeHeartbeat.class, beat -> {
-            leader().detector().heard(beat);
-            return completedFuture(feed.since(beat.since()));
-        });
-        network.serve(
+                        .thenApply(refusal ->
+                                new Outcome(feed.since(request.since()).ledBy(self), refusal.orElse(null))));
+        serveAsLeader(
+                SyncState.class,
+                (parts, request) -> parts.consensus()
+                        .read()
+                        .thenApply(read -> feed.since(request.since()).ledBy(self)));
+        serveAsLeader(
                 ListConditions.class,
-                request -> completedFuture(leader().detector().conditions()));
+                (parts, request) -> completedFuture(parts.detector().conditions()));
+        network.serve(NodeHeartbeat.class, beat -> {
+            running().detector().heard(beat);
+            return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader()));
+        });
         network.serve(FollowCommands.class, request -> {
-            if (!running().consensus().knowsLeader()) {
-                throw waiting();
-            }
+            var _ = knownLeader();
             return feed.poll(request.since());
         });
         network.serve(FetchState.class, request -> {
@@ -248,6 +262,24 @@ public final class MetadataMember {
             }
             return completedFuture(StatePieces.offer(transfers, feed.ledger().checked()));
         });
+    }
+
+    /** A follower passes such a request on. */
+    private <Q extends Request<R>, R> void serveAsLeader(
+            Class<Q> type, BiFunction<Running, Q, CompletableFuture<R>> handler) {
+        network.serve(
+                type,
+                request -> self.equals(knownLeader())
+                        ? handler.apply(leader(), request)
+                        : running().consensus().forward(request));
+    }
+
+    private Address knownLeader() {
+        Address leader = running().consensus().leader();
+        if (leader == null) {
+            throw waiting();
+        }
+        return leader;
     }
 
     private Image image() {

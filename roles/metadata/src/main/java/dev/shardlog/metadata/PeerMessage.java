@@ -28,6 +28,10 @@ sealed interface PeerMessage {
     @WireName("Vote")
     record Vote(int term, boolean granted) implements Reply {}
 
+    /** From a leader that hands over, to the follower that should stand at once. */
+    @WireName("Stand")
+    record Stand(int term, Image.Tip tip) implements PeerMessage {}
+
     @WireName("AppendEntries")
     record AppendEntries(int term, Image.Tip previous, List<Entry> entries, long committed, long round, long flow)
             implements PeerMessage {}

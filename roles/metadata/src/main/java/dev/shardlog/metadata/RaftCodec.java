@@ -28,6 +28,7 @@ import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.TriggerLeaderElectionRequest;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import io.microraft.persistence.RestoredRaftState;
@@ -128,7 +129,9 @@ final class RaftCodec {
                         want.getSnapshotIndex(),
                         want.getQuerySequenceNumber(),
                         want.getFlowControlSequenceNumber());
-            default -> throw new IllegalArgumentException("leadership is never transferred: " + message);
+            case TriggerLeaderElectionRequest stand ->
+                new PeerMessage.Stand(term, new Tip(stand.getLastLogTerm(), stand.getLastLogIndex()));
+            default -> throw new IllegalArgumentException("an unknown kind of message: " + message);
         };
     }
 
@@ -162,6 +165,13 @@ final class RaftCodec {
                         .setSender(sender)
                         .setTerm(vote.term())
                         .setGranted(vote.granted())
+                        .build();
+            case PeerMessage.Stand stand ->
+                models.createTriggerLeaderElectionRequestBuilder()
+                        .setSender(sender)
+                        .setTerm(stand.term())
+                        .setLastLogTerm(stand.tip().term())
+                        .setLastLogIndex(stand.tip().index())
                         .build();
             case AppendEntries append ->
                 models.createAppendEntriesRequestBuilder()

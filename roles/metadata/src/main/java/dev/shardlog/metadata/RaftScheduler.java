@@ -13,32 +13,53 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
-/**
- * Runs MicroRaft on the node's loop, on a clock {@link #SPEED} times as fast as the real one, because its timeouts are
- * whole seconds.
- */
+/** Runs MicroRaft on the node's loop. Its timeouts are whole seconds, so each of its seconds lasts one Raft heartbeat. */
 final class RaftScheduler implements RaftNodeExecutor {
-    static final int SPEED = 10;
-
     /** MicroRaft takes a heartbeat to have come at time 0, so the clock starts long after that. */
     private static final Instant START = Instant.EPOCH.plus(Duration.ofDays(1));
 
     private static final MethodHandle TASK_BODY = findTaskBody();
 
     private final Loop loop;
-    private final LongSupplier flushNs;
+    private final FlushTimes flushes;
+    private final double speed;
+    private Runnable afterTask = () -> {};
+    private long readAtNs;
+    private long raftNs;
     private boolean runNextAtOnce;
 
-    RaftScheduler(Loop loop, LongSupplier flushNs) {
+    RaftScheduler(Loop loop, FlushTimes flushes) {
         this.loop = loop;
-        this.flushNs = flushNs;
+        this.flushes = flushes;
+        this.speed = 1e9 / loop.timings().raftHeartbeat().toNanos();
+        this.readAtNs = loop.awakeNs();
     }
 
+    /**
+     * Stands still while this node is paused. It runs at down to half speed while this member's disk is slow, since those of the
+     * others may well be too, and a member says nothing while it flushes.
+     */
     Clock clock() {
-        InstantSource fast = () -> START.plusNanos(loop.awakeNs() * SPEED);
+        InstantSource fast = () -> {
+            double stretch = Math.min(
+                    2, 1 + 2.0 * flushes.usualNs() / loop.timings().election().toNanos());
+            long nowNs = loop.awakeNs();
+            raftNs += (long) ((nowNs - readAtNs) * speed / stretch);
+            readAtNs = nowNs;
+            return START.plusNanos(raftNs);
+        };
         return fast.withZone(ZoneOffset.UTC);
+    }
+
+    /** A period in the library's milliseconds. */
+    long millisOf(Duration real) {
+        return Math.round(real.toNanos() * speed / 1e6);
+    }
+
+    /** Sets what runs whenever the library may have changed its state. */
+    void afterEachTask(Runnable observer) {
+        afterTask = observer;
     }
 
     /** Has the node do what a call asks of it before this returns, rather than in its turn. */
@@ -66,10 +87,10 @@ final class RaftScheduler implements RaftNodeExecutor {
     /** Adds up to a quarter at random: at this speed the library's own noise is too small to break a tied election. */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        long delayNs = unit.toNanos(delay) / SPEED;
+        long delayNs = (long) (unit.toNanos(delay) / speed);
         if (task instanceof LeaderElectionTimeoutTask) {
             // Each voter flushes before it answers. On slow disks a fixed timeout would end every election early.
-            delayNs += 4 * flushNs.getAsLong();
+            delayNs += 4 * flushes.latestNs();
         }
         loop.schedule(Duration.ofNanos(delayNs + loop.random().nextLong(1 + delayNs / 4)), () -> run(task));
     }
@@ -82,6 +103,7 @@ final class RaftScheduler implements RaftNodeExecutor {
             } else {
                 task.run();
             }
+            afterTask.run();
         } catch (Throwable fatal) {
             loop.fail(fatal);
         }

@@ -36,12 +36,12 @@ import org.slf4j.LoggerFactory;
 final class RaftTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
-    private static final Duration QUIET_AFTER_VOTING = Duration.ofMillis(300);
 
     @WireName("metadata.raft-call")
     record RaftCall(Address from, PeerMessage message) implements Request<RaftAnswer> {}
 
-    record RaftAnswer(@Nullable PeerMessage reply) {}
+    /** {@code flushNs} is how long the sender's disk usually takes. */
+    record RaftAnswer(@Nullable PeerMessage reply, long flushNs) {}
 
     private final Loop loop;
     private final Network network;
@@ -49,6 +49,7 @@ final class RaftTransport implements Transport {
     private final List<Address> members;
     private final RaftCodec codec;
     private final Transfers transfers;
+    private final Successors successors;
     private final Release release;
     private final GrowingTimeout pieceTimeout;
     private final Set<Address> receivingSnapshot = new HashSet<>();
@@ -64,7 +65,9 @@ final class RaftTransport implements Transport {
             List<Address> members,
             RaftCodec codec,
             Transfers transfers,
+            Successors successors,
             Release release) {
+        this.successors = successors;
         this.transfers = transfers;
         this.release = release;
         this.pieceTimeout = new GrowingTimeout(loop, TIMEOUT, Duration.ofMinutes(1));
@@ -98,7 +101,7 @@ final class RaftTransport implements Transport {
     private RaftAnswer deliver(RaftCall call, @Nullable ReplicatedState offered) {
         replies.clear();
         node.accept(codec.decode(call.from(), call.message(), offered));
-        return new RaftAnswer(replies.isEmpty() ? null : replies.getFirst());
+        return new RaftAnswer(replies.isEmpty() ? null : replies.getFirst(), successors.usualFlushNs());
     }
 
     /** It may outlast its call. The library then answers the leader's next offer with the news that it has caught up. */
@@ -129,7 +132,7 @@ final class RaftTransport implements Transport {
                     message, snapshot -> transfers.offer(ImagePieces.of(new Image(0, snapshot, List.of()))));
             // The library lets a member stand for election just after it has voted, and depose its own candidate.
             if (encoded instanceof PeerMessage.Vote vote && vote.granted()) {
-                quietUntilNs = loop.nowNs() + QUIET_AFTER_VOTING.toNanos();
+                quietUntilNs = loop.nowNs() + loop.timings().candidacy().toNanos();
             }
             if (encoded instanceof Reply) {
                 replies.add(encoded);
@@ -163,6 +166,9 @@ final class RaftTransport implements Transport {
                     }
                 }),
                 answer -> {
+                    if (answer.reply() instanceof PeerMessage.Appended) {
+                        successors.answered(to, answer.flushNs());
+                    }
                     if (answer.reply() != null) {
                         node.accept(codec.decode(to, answer.reply(), null));
                     }

@@ -50,12 +50,12 @@ final class MembershipTest {
     }
 
     @Test
-    void aSilentNodeIsDownWithinASecondAndUpWhenItSpeaks() {
+    void aSilentWriterIsDownWithinHalfASecondAndUpWhenItSpeaks() {
         warmUp();
         nodes.getFirst().pause();
-        rig.runMillis(550);
+        rig.runMillis(290);
         assertThat(listed(0).up()).isTrue();
-        rig.runMillis(300);
+        rig.runMillis(160);
         assertThat(listed(0).liveness()).isEqualTo(Liveness.DOWN);
         assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w0"));
 
@@ -73,7 +73,6 @@ final class MembershipTest {
         nodes.get(1).pause();
         rig.runMillis(250);
         assertThat(listed(0).liveness()).isEqualTo(Liveness.DOWN);
-        rig.runMillis(300);
         assertThat(listed(1).up()).isTrue();
     }
 
@@ -122,6 +121,54 @@ final class MembershipTest {
     }
 
     @Test
+    void aWriterWhoseHeartbeatsHaveBeenLateGetsLongerForAWhile() {
+        long version = warmUp();
+        for (int millis : new int[] {250, 550}) {
+            nodes.getFirst().pause();
+            rig.runMillis(millis);
+            nodes.getFirst().resume();
+            rig.runMillis(1000);
+        }
+        assertThat(observer.state().version()).isEqualTo(version);
+
+        rig.runMillis(10_000);
+        nodes.getFirst().pause();
+        rig.runMillis(450);
+        assertThat(listed(0).up()).isFalse();
+    }
+
+    @Test
+    void nodesThatReachOnlyAFollowerStayUpAndCanCommit() {
+        long version = warmUp();
+        List<String> cutOff = List.of("m" + rig.leader(), "m" + rig.follower(1));
+        rig.world
+                .wires()
+                .drop(message -> (cutOff.contains(message.from())
+                                && message.to().startsWith("w"))
+                        || (cutOff.contains(message.to()) && message.from().startsWith("w")));
+        Condition condition = new Condition("", Map.of("stored_bytes", 7L));
+        writers.getFirst().report(condition);
+        rig.runMillis(5000);
+        assertThat(observer.state().version()).isEqualTo(version);
+        assertThat(rig.world.await(observer.conditions())).containsEntry("w0", condition);
+
+        MetadataClient client = rig.client(rig.world.start("w-other"));
+        rig.write(client, 0, 3);
+        assertThat(rig.world.await(client.sync()).fences()).hasSize(3);
+    }
+
+    @Test
+    void aNodeThatIsHeardButHearsNothingIsDown() {
+        warmUp();
+        rig.world.wires().drop(message -> message.to().equals("w0"));
+        rig.runMillis(750);
+        assertThat(listed(0).up()).isFalse();
+        long version = observer.state().version();
+        rig.runMillis(5000);
+        assertThat(observer.state().version()).as("it stays down").isEqualTo(version);
+    }
+
+    @Test
     void manySilentAtOnceGetLonger() {
         long version = warmUp();
         nodes.subList(0, 4).forEach(SimNode::pause);
@@ -158,7 +205,7 @@ final class MembershipTest {
         warmUp();
         nodes.getFirst().kill();
         rig.nodes[rig.leader()].kill();
-        rig.runMillis(2500);
+        rig.runMillis(700);
         assertThat(observer.state().members().values())
                 .filteredOn(member -> !member.up())
                 .containsExactly(listed(0));

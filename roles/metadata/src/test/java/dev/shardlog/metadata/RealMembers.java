@@ -16,8 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A new cluster of three members and a client in this JVM, on real sockets and disks. */
@@ -34,10 +34,10 @@ final class RealMembers implements AutoCloseable {
     private final SocketNetwork[] networks = new SocketNetwork[3];
     private final MetadataMember[] members = new MetadataMember[3];
 
-    RealMembers(Path folder, UnaryOperator<Disk> decorate) throws IOException {
+    RealMembers(Path folder, BiFunction<Integer, Disk, Disk> decorate) throws IOException {
         for (int member = 0; member < 3; member++) {
             addresses.add(listen(member, new Address("127.0.0.1", 0)));
-            disks.add(decorate.apply(new FolderDisk(Files.createDirectories(folder.resolve("m" + member)))));
+            disks.add(decorate.apply(member, new FolderDisk(Files.createDirectories(folder.resolve("m" + member)))));
         }
         MetadataMember.create(disks.getFirst(), Rig.CREATE);
         IntStream.range(0, 3).forEach(this::start);
@@ -51,11 +51,12 @@ final class RealMembers implements AutoCloseable {
         start(member);
     }
 
+    /** -1 while there is none. */
     int leader() {
         return IntStream.range(0, 3)
                 .filter(member -> loops[member].call(members[member]::leads))
                 .findFirst()
-                .orElseThrow();
+                .orElse(-1);
     }
 
     /** Repeats a call until it succeeds, for at most a minute. */

@@ -16,7 +16,7 @@ final class Timings {
     private Timings() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        try (RealMembers cluster = new RealMembers(Path.of(arguments[0]), disk -> disk)) {
+        try (RealMembers cluster = new RealMembers(Path.of(arguments[0]), (member, disk) -> disk)) {
             Runnable commit = () -> cluster.await(() -> cluster.client.commit(new MemberCommand.Fence(1)));
             Runnable sync = () -> cluster.await(cluster.client::sync);
             for (String pass : List.of("cold", "warm")) {

@@ -6,7 +6,6 @@ import dev.shardlog.broker.BrokerTuning;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BucketRecord;
-import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
@@ -71,7 +70,7 @@ final class SimRoles {
 
     MetadataMember startMetadata(List<Address> members) {
         MetadataMember member = new MetadataMember(node, network, node.disk(), node.address(), members, METADATA);
-        node.every(Membership.HEARTBEAT, () -> presence.report(member.condition()));
+        node.every(node.timings().heartbeat(), () -> presence.report(member.condition()));
         return member;
     }
 

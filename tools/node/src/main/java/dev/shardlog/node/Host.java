@@ -109,7 +109,7 @@ public final class Host {
     public void joinReporting(Supplier<Condition> condition) {
         loop.execute(() -> {
             Presence joined = presence();
-            loop.every(Membership.HEARTBEAT, () -> joined.report(condition.get()));
+            loop.every(loop.timings().heartbeat(), () -> joined.report(condition.get()));
         });
     }
 

@@ -35,7 +35,7 @@ final class LoneMetadata {
                 follow -> loop.sleep(FEED_PERIOD).thenApply(woken -> since(follow.since())));
         network.serve(MetadataProtocol.NodeHeartbeat.class, beat -> {
             conditions.put(beat.name(), beat.condition());
-            return completedFuture(since(beat.since()));
+            return completedFuture(since(log.size()));
         });
         network.serve(MetadataProtocol.ListConditions.class, list -> completedFuture(conditions));
     }

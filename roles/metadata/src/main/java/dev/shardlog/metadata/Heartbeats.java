@@ -1,0 +1,158 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.WireName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When each node was last heard, by this member or by another. Nodes send their heartbeats to every member, so a new leader
+ * already knows who has gone quiet, and one that is cut off from a node learns from its followers that it runs. All times are
+ * those of {@link Loop#awakeNs}.
+ */
+final class Heartbeats {
+    /** From the leader to a follower, about the nodes that it has not heard lately. Each is answered with its last heartbeat. */
+    @WireName("metadata.ask-heard")
+    record AskHeard(List<String> names) implements Request<List<NodeHeartbeat>> {}
+
+    /** What is known of one run of a node. */
+    static final class Watch {
+        private final long incarnation;
+        private long heardNs;
+        private long upSinceNs;
+        private long longestGapNs;
+        private long longestGapAtNs;
+        private @Nullable Condition condition;
+
+        private Watch(long incarnation, long nowNs) {
+            this.incarnation = incarnation;
+            this.heardNs = nowNs;
+            this.upSinceNs = nowNs;
+        }
+
+        /** Before its first heartbeat, when this member learned of it. */
+        long heardNs() {
+            return heardNs;
+        }
+
+        long upSinceNs() {
+            return upSinceNs;
+        }
+
+        /** The longest recent silence that it has come back from. */
+        long longestGapNs() {
+            return longestGapNs;
+        }
+
+        /** Null until it is heard. */
+        @Nullable
+        Condition condition() {
+            return condition;
+        }
+    }
+
+    private final Loop loop;
+    private final Network network;
+    private final Feed feed;
+    private final List<Address> others;
+    private final Map<String, Watch> watches = new HashMap<>();
+    private final Set<Address> asking = new HashSet<>();
+
+    /** When the question was sent that each of the others answered last. */
+    private final Map<Address, Long> answeredForNs = new HashMap<>();
+
+    Heartbeats(Loop loop, Network network, Feed feed, List<Address> others) {
+        this.loop = loop;
+        this.network = network;
+        this.feed = feed;
+        this.others = others;
+    }
+
+    Watch of(Member member) {
+        Watch watch = watches.get(member.name());
+        if (watch == null || watch.incarnation != member.incarnation()) {
+            watch = new Watch(member.incarnation(), loop.awakeNs());
+            watches.put(member.name(), watch);
+        }
+        if (!member.up()) {
+            watch.upSinceNs = loop.awakeNs();
+        }
+        return watch;
+    }
+
+    /** Returns the member whose present run sent it, if any. */
+    @Nullable
+    Member take(NodeHeartbeat beat) {
+        Member member = feed.state().members().get(beat.name());
+        if (member == null || member.incarnation() != beat.incarnation()) {
+            return null;
+        }
+        Watch watch = of(member);
+        long atNs = loop.awakeNs() - beat.ageNs();
+        if (atNs >= watch.heardNs || watch.condition == null) {
+            long gapNs = atNs - watch.heardNs;
+            if (gapNs >= watch.longestGapNs
+                    || loop.hasBeenAwake(watch.longestGapAtNs, loop.timings().unsteadyFor())) {
+                watch.longestGapNs = gapNs;
+                watch.longestGapAtNs = loop.awakeNs();
+            }
+            watch.heardNs = atNs;
+            watch.condition = beat.condition();
+        }
+        return member;
+    }
+
+    List<NodeHeartbeat> answer(AskHeard question) {
+        List<NodeHeartbeat> heard = new ArrayList<>();
+        for (String name : question.names()) {
+            Watch watch = watches.get(name);
+            if (watch != null && watch.condition != null) {
+                heard.add(new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs));
+            }
+        }
+        return heard;
+    }
+
+    /** Asks the other members about these nodes, and runs {@code then} after each answer. */
+    void askOthers(List<String> names, Runnable then) {
+        long askedNs = loop.awakeNs();
+        for (Address other : others) {
+            if (asking.add(other)) {
+                loop.when(
+                        network.call(other, new AskHeard(names), loop.timings().election())
+                                .whenComplete((heard, error) -> asking.remove(other)),
+                        heard -> {
+                            heard.forEach(this::take);
+                            answeredForNs.put(other, askedNs);
+                            then.run();
+                        },
+                        lost -> {});
+            }
+        }
+    }
+
+    /** For how long a majority of the members, this one included, is known not to have heard a node. */
+    long agreedSilenceNs(Watch watch) {
+        int needed = (others.size() + 1) / 2;
+        long untilNs = needed == 0
+                ? loop.awakeNs()
+                : answeredForNs.values().stream()
+                        .sorted(Comparator.reverseOrder())
+                        .skip(needed - 1L)
+                        .findFirst()
+                        .orElse(watch.heardNs);
+        return untilNs - watch.heardNs;
+    }
+}

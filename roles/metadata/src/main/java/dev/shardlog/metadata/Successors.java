@@ -1,0 +1,52 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Picks the follower to which a leader with a limping disk should hand over. A flush blocks the loop, so such a leader slows
+ * every commit and read, while a limping follower is simply outvoted.
+ */
+final class Successors {
+    /** A quicker disk does too little harm to be worth an election. */
+    private static final Duration SLOW_FLUSH = Duration.ofMillis(50);
+
+    private static final int TIMES_QUICKER = 4;
+
+    private record Report(long flushNs, long atAwakeNs) {}
+
+    private final Loop loop;
+    private final FlushTimes own;
+    private final Map<Address, Report> reports = new LinkedHashMap<>();
+
+    Successors(Loop loop, FlushTimes own) {
+        this.loop = loop;
+        this.own = own;
+    }
+
+    /** What this member tells the others of its disk. */
+    long usualFlushNs() {
+        return own.usualNs();
+    }
+
+    void answered(Address follower, long flushNs) {
+        reports.put(follower, new Report(flushNs, loop.awakeNs()));
+    }
+
+    /** Empty unless this member's disk is slow, and that of a follower that answers is much quicker. */
+    Optional<Address> better() {
+        long ownNs = own.usualNs();
+        return reports.entrySet().stream()
+                .filter(report -> ownNs > SLOW_FLUSH.toNanos()
+                        && ownNs > TIMES_QUICKER * report.getValue().flushNs()
+                        && !loop.hasBeenAwake(
+                                report.getValue().atAwakeNs(), loop.timings().election()))
+                .min(Comparator.comparingLong(report -> report.getValue().flushNs()))
+                .map(Map.Entry::getKey);
+    }
+}
