@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Passes requests from a follower on to its leader, for nodes that cannot reach that one or do not know it yet. None can go
  * round in a circle: a member that is taken for the leader, and knows another, knows it from a later term.
  */
+@SuppressWarnings("UndefinedEquals") // Futures are kept by identity.
 final class Forwarder {
     private final Loop loop;
     private final Network network;
