@@ -63,7 +63,7 @@ final class Snapshots {
     /** How much of its period the usual uploader waits. Partitions that all uploaded at once would starve the log. */
     private double shareOfPeriod;
 
-    private boolean leading;
+    private boolean urgent;
     private boolean uploading;
     private boolean committing;
     private int failedUploads;
@@ -86,8 +86,10 @@ final class Snapshots {
         long periodMillis = Math.clamp(state.settings().retentionMillis(), LEAST_PERIOD_MILLIS, MOST_PERIOD_MILLIS);
         commitIfDue(replica, Duration.ofMillis(periodMillis / 4));
         long[] covered = current == null ? new long[partition.shards().size()] : current.positions();
-        leading = Lineage.of(replica.store(), current) == Lineage.LEADS;
-        boolean useful = isDamaged() || leading || !Arrays.equals(replica.searchable(), covered);
+        // A split or a join of partitions waits for the first snapshots of the new ones.
+        urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
+                || (current == null && state.layout().isBuilding(partition.id()));
+        boolean useful = isDamaged() || urgent || !Arrays.equals(replica.searchable(), covered);
         if (useful) {
             if (loop.hasElapsed(usefulNs, PAUSE)) {
                 shareOfPeriod = loop.random().nextDouble();
@@ -150,7 +152,7 @@ final class Snapshots {
         if (isDamaged()) {
             return Duration.ofMillis(LEAST_PERIOD_MILLIS + queuedMillis);
         }
-        if (leading) {
+        if (urgent) {
             return Duration.ofMillis(turn == 0 ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS + queuedMillis);
         }
         if (turn == 0) {
