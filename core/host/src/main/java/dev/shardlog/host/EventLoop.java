@@ -117,8 +117,20 @@ public final class EventLoop implements Loop, AutoCloseable {
 
     @Override
     public Worker worker(String lane) {
+        return worker(lane, () -> {});
+    }
+
+    @Override
+    public Worker backgroundWorker(String lane) {
+        return worker(lane, Niceness::lowerThisThread);
+    }
+
+    private Worker worker(String lane, Runnable first) {
         ExecutorService executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(name + "-" + lane).daemon().factory());
+                tasks -> Thread.ofPlatform().name(name + "-" + lane).daemon().unstarted(() -> {
+                    first.run();
+                    tasks.run();
+                }));
         workers.add(executor);
         return new Worker() {
             @Override

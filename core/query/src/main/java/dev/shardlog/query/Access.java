@@ -25,13 +25,22 @@ final class Access {
 
     final Loop loop;
     final Metadata metadata;
+
+    /** The node that the clients run in, whose zone they prefer. */
+    final String node;
+
     final Mappings mappings = new Mappings();
 
     final Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails;
 
-    Access(Loop loop, Metadata metadata, Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
+    Access(
+            Loop loop,
+            Metadata metadata,
+            String node,
+            Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
         this.metadata = metadata;
+        this.node = node;
         this.tails = tails;
     }
 

@@ -31,7 +31,7 @@ final class Gets {
 
     Gets(Access access, Network network) {
         this.access = access;
-        this.replicas = new ReplicaSelector(access.loop, network, access.metadata);
+        this.replicas = new ReplicaSelector(access, network);
     }
 
     CompletableFuture<IndexerMessages.Found> get(String index, String id) {

@@ -5,8 +5,10 @@ import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Compact;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +17,12 @@ public final class IndexerMessages {
     private IndexerMessages() {}
 
     /** Reads a document once every write below {@code tail} has been applied to its shard. */
+    @Compact
     @WireName("indexer.get-document")
     public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}
 
     /** @param applied it reflects every write below this position */
+    @Compact
     public record Found(boolean indexExists, @Nullable Document document, long applied) {}
 
     /** Asks what some writes did, once they have been applied. */
@@ -39,26 +43,40 @@ public final class IndexerMessages {
     public record Target(int partition, long[] floors) {}
 
     /**
-     * What a search may cost in memory, as the heap counts it.
+     * Whom a search is for, and what it may cost in memory, as the heap counts it.
      *
+     * @param token the name of the token whose share of the lanes it uses
      * @param requestBytes about what the search itself takes, while it waits
      * @param answerBytes the most that the caller has room for
      */
-    public record Sizes(long requestBytes, long answerBytes) {}
+    public record Asker(String token, long requestBytes, long answerBytes) {}
+
+    /** An answer that also tells how busy its indexer is for that token. */
+    public interface WithLoad {
+        Load load();
+    }
 
     /** Counts the terms of a search. {@code evenIfLagging} is as in {@link SearchPartitions}. */
+    @Compact
     @WireName("indexer.survey-partitions")
-    public record SurveyPartitions(List<Target> targets, Search search, Sizes sizes, boolean evenIfLagging)
-            implements Request<Statistics> {}
+    public record SurveyPartitions(List<Target> targets, Search search, Asker asker, boolean evenIfLagging)
+            implements Request<Surveyed> {}
+
+    @Compact
+    public record Surveyed(Statistics statistics, Load load) implements WithLoad {}
 
     /**
      * @param statistics null if the search needs none, or these partitions are all there are
      * @param evenIfLagging false while the caller may still find a replica that is up to date
      */
+    @Compact
     @WireName("indexer.search-partitions")
     public record SearchPartitions(
-            List<Target> targets, Search search, @Nullable Statistics statistics, Sizes sizes, boolean evenIfLagging)
-            implements Request<Parts> {}
+            List<Target> targets, Search search, @Nullable Statistics statistics, Asker asker, boolean evenIfLagging)
+            implements Request<Searched> {}
+
+    @Compact
+    public record Searched(Parts found, Load load) implements WithLoad {}
 
     /** @param bytes about what they take on the heap */
     public record Parts(List<Part> parts, long bytes) {}
@@ -77,7 +95,13 @@ public final class IndexerMessages {
             boolean exact,
             float bestScore,
             List<Hit> best,
-            List<Aggregation.Partial> aggregations) {}
+            List<Aggregation.Partial> aggregations) {
+        Part with(int place, Hit hit) {
+            List<Hit> changed = new ArrayList<>(best);
+            changed.set(place, hit);
+            return new Part(scope, total, exact, bestScore, changed, aggregations);
+        }
+    }
 
     /** @param sort a key for each level of the search's sort */
     public record Hit(float score, List<Key> sort, Document document) {}

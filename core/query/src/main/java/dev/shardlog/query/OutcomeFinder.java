@@ -26,7 +26,7 @@ final class OutcomeFinder {
 
     OutcomeFinder(Access access, Network network) {
         this.access = access;
-        this.replicas = new ReplicaSelector(access.loop, network, access.metadata);
+        this.replicas = new ReplicaSelector(access, network);
     }
 
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */

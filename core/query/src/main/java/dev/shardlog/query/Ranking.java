@@ -5,6 +5,7 @@ import dev.shardlog.query.model.TieOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /** Merges the hits that indexers found. */
 final class Ranking {
@@ -19,25 +20,33 @@ final class Ranking {
 
     /** The search's first hits. One id in several indexes goes by their names. */
     static List<Ranked> best(Search search, List<IndexerMessages.Part> parts) {
-        List<Ranked> all = new ArrayList<>();
+        // Each part is in order already, so only their next hits compete.
+        Comparator<Ranked> order = (one, other) -> compare(search, one.hit(), other.hit());
+        PriorityQueue<Ranked> heads = new PriorityQueue<>(order.thenComparing(
+                ranked -> search.scopes().get(ranked.part().scope()).index()));
         for (IndexerMessages.Part part : parts) {
-            for (int place = 0; place < part.best().size(); place++) {
-                all.add(new Ranked(part, place));
+            if (!part.best().isEmpty()) {
+                heads.add(new Ranked(part, 0));
             }
         }
-        Comparator<Ranked> order = (one, other) -> compare(search, one.hit(), other.hit());
-        all.sort(order.thenComparing(
-                ranked -> search.scopes().get(ranked.part().scope()).index()));
-        return all.subList(0, Math.min(all.size(), search.top()));
+        List<Ranked> best = new ArrayList<>();
+        while (best.size() < search.top() && !heads.isEmpty()) {
+            Ranked next = heads.remove();
+            best.add(next);
+            if (next.place() + 1 < next.part().best().size()) {
+                heads.add(new Ranked(next.part(), next.place() + 1));
+            }
+        }
+        return best;
     }
 
     /**
-     * How many hits to ask of each of several indexers. Documents are spread by hash, so the number of the best that one
-     * holds is about Poisson, and this is three deviations above its mean.
+     * How many of the first hits one of several groups is unlikely to exceed. Documents are spread by hash, so its number
+     * is binomial, and this is so many deviations above the mean.
      */
-    static int share(int top, int indexers) {
-        double mean = (double) top / indexers;
-        return (int) Math.min(top, Math.ceil(mean + 3 * Math.sqrt(mean) + 1));
+    static int share(int top, int groups, double deviations) {
+        double mean = (double) top / groups;
+        return (int) Math.min(top, Math.ceil(mean + deviations * Math.sqrt(mean * (groups - 1) / groups)));
     }
 
     private static int compare(Search search, IndexerMessages.Hit one, IndexerMessages.Hit other) {

@@ -1,195 +1,196 @@
 package dev.shardlog.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Partition;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Hedge;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Gets an answer from whichever replica gives one first, asking a second only when the first is slow or fails. */
+/**
+ * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, leaves that
+ * when the replicas there have a backlog, and avoids one that is much slower than another. A {@link Hedge} asks the next
+ * when the first is silent or refuses.
+ */
 final class ReplicaSelector {
     static final Duration PATIENCE = Duration.ofSeconds(10);
 
-    private static final long LEAST_RETRY_NS = Duration.ofMillis(100).toNanos();
-    private static final long MOST_RETRY_NS = Duration.ofMillis(1500).toNanos();
-    private static final long LEAST_HEDGE_NS = Duration.ofMillis(25).toNanos();
-    private static final long MOST_HEDGE_NS = Duration.ofMillis(500).toNanos();
-    /**
-     * Replicas that are slow because they are busy must not get every request twice, or they never recover. So only one
-     * request in this many is repeated early, after a burst that covers the moment when a replica stops.
-     */
+    /** The label of a transient failure that the same request can avoid by going by the newer layout. */
+    static final String MOVED = "replicas_moved";
+
+    private static final Duration SHUN = Duration.ofMillis(500);
+    private static final int FAILURES_TO_SHUN = 2;
     private static final int REQUESTS_PER_HEDGE = 10;
 
-    private static final int HEDGE_BURST = 32;
-    private static final Duration LATE_HEDGE = Duration.ofSeconds(1);
-    private static final Duration SHUN = Duration.ofSeconds(1);
+    /** The backlog that is worth the trip to another zone. */
+    private static final double OTHER_ZONE = 0.5;
+
+    /** What a request of ours adds to a backlog, until an answer tells better. It keeps them from all going to one. */
+    private static final double BACKLOG_PER_REQUEST = 0.05;
+
+    private static final long NOTICEABLE_NS = Duration.ofMillis(2).toNanos();
 
     /** Makes the request; {@code again} is true once this replica has refused it and the others have been asked. */
     interface Question<R> {
         Request<R> ask(boolean again);
     }
 
+    /** @param cost in the units of a backlog */
+    private record Candidate(String name, ReplicaLoad load, double cost) {}
+
+    private final Access access;
     private final Loop loop;
     private final Network network;
-    private final Metadata metadata;
-    private final Map<String, Long> failedAtNs = new HashMap<>();
-    /** By the replica asked first: how many requests must still pass to pay for its hedges. */
-    private final Map<String, Integer> hedgeDebts = new HashMap<>();
+    private final PeerHealth<String> health;
+    private final Hedge<String> hedge;
+    private final Map<String, ReplicaLoad> loads = new HashMap<>();
 
-    private long usualNs;
-
-    ReplicaSelector(Loop loop, Network network, Metadata metadata) {
-        this.loop = loop;
+    ReplicaSelector(Access access, Network network) {
+        this.access = access;
+        this.loop = access.loop;
         this.network = network;
-        this.metadata = metadata;
+        // A replica that is shunned for long leaves its load to the others, so relapses add no time.
+        this.health = new PeerHealth<>(loop, new PeerHealth.Policy(PATIENCE, FAILURES_TO_SHUN, SHUN, SHUN, SHUN));
+        this.hedge = new Hedge<>(
+                loop,
+                new Hedge.Policy(
+                        loop.timings().replicaHedge(),
+                        loop.timings().longestReplicaHedge(),
+                        REQUESTS_PER_HEDGE,
+                        Duration.ofMillis(100),
+                        Duration.ofMillis(1500)),
+                health);
     }
 
     <R> CompletableFuture<R> any(List<String> replicas, Question<R> question) {
-        return any(replicas, loop.random().nextInt(replicas.size()), question);
+        return inOrder(byLoad(replicas), question);
     }
 
-    /** Calls with the same {@code turn} start with the same replica, unless it is in doubt. */
-    <R> CompletableFuture<R> any(List<String> replicas, int turn, Question<R> question) {
+    /** The best first. */
+    List<String> byLoad(List<String> replicas) {
+        ClusterState state = access.metadata.state();
+        String zone = state.zoneOf(access.node);
+        long nowNs = loop.nowNs();
+        List<Candidate> all = new ArrayList<>(replicas.size());
+        for (String name : replicas) {
+            ReplicaLoad load = loadOf(name);
+            double backlog = load.load(nowNs).backlog();
+            double cost = (backlog < OTHER_ZONE ? 0 : backlog + BACKLOG_PER_REQUEST * load.unanswered())
+                    + (state.zoneOf(name).equals(zone) ? 0 : OTHER_ZONE);
+            all.add(new Candidate(name, load, isUsable(state, name) ? cost : Double.MAX_VALUE));
+        }
+        Collections.shuffle(all, loop.random());
+        all.sort(Comparator.comparingDouble(Candidate::cost));
+        // Only a clear difference counts, or every gateway would send all to the one that was quickest a moment ago.
+        if (all.size() > 1
+                && all.get(0).cost() == all.get(1).cost()
+                && all.get(0).load().expectedNs(nowNs) > 2 * all.get(1).load().expectedNs(nowNs) + NOTICEABLE_NS) {
+            Collections.swap(all, 0, 1);
+        }
+        List<String> order = new ArrayList<>(all.size());
+        all.forEach(candidate -> order.add(candidate.name()));
+        return order;
+    }
+
+    /** The same order on every node, but for the replicas that are in doubt. */
+    List<String> byTurn(List<String> replicas, int turn) {
+        ClusterState state = access.metadata.state();
         List<String> order = new ArrayList<>(replicas);
         Collections.rotate(order, turn);
-        Map<String, Boolean> doubts = new HashMap<>();
-        order.forEach(name -> doubts.put(name, isDoubtful(name)));
-        order.sort(Comparator.comparing(doubts::get));
-        hedgeDebts.computeIfPresent(order.getFirst(), (name, debt) -> debt == 1 ? null : debt - 1);
-        Race<R> race = new Race<>(order, question);
-        race.askNext();
-        return race.result;
+        order.sort(Comparator.comparing(name -> !isUsable(state, name)));
+        return order;
+    }
+
+    /** The share of the requests that even the least loaded of these replicas cannot take. */
+    double excess(List<String> replicas) {
+        ClusterState state = access.metadata.state();
+        long nowNs = loop.nowNs();
+        double least = Double.MAX_VALUE;
+        for (int i = 0; i < replicas.size() && least > 0; i++) {
+            if (isUsable(state, replicas.get(i))) {
+                least = Math.min(least, loadOf(replicas.get(i)).load(nowNs).excess());
+            }
+        }
+        return least == Double.MAX_VALUE ? 0 : least;
+    }
+
+    <R> CompletableFuture<R> inOrder(List<String> order, Question<R> question) {
+        Layout planned = access.metadata.state().layout();
+        return hedge.within(PATIENCE, order, (name, again) -> {
+                    if (again && haveMoved(order, planned)) {
+                        return failedFuture(new Failure(Failure.Kind.GONE, "its replicas have moved").as(MOVED));
+                    }
+                    return ask(name, question, again);
+                })
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.isTransient() || failure.label().equals(MOVED)
+                            ? Failure.retryable("none of " + order + " can answer: " + failure.getMessage())
+                                    .as(failure.label())
+                            : failure;
+                });
     }
 
     <R> CompletableFuture<R> call(String indexer, Request<R> request) {
-        Member member = metadata.state().members().get(indexer);
+        Member member = access.metadata.state().members().get(indexer);
         return member == null
                 ? failedFuture(Failure.retryable(indexer + " has not started"))
                 : network.call(member.address(), request, PATIENCE);
     }
 
-    private boolean isDoubtful(String indexer) {
-        Member member = metadata.state().members().get(indexer);
-        Long failedNs = failedAtNs.get(indexer);
-        return member == null || !member.up() || (failedNs != null && !loop.hasElapsed(failedNs, SHUN));
+    /** It may run in a timer, where a bug would stop the node. That fails only this request. */
+    private <R> CompletableFuture<R> ask(String name, Question<R> question, boolean again) {
+        ReplicaLoad load = loadOf(name);
+        long askedNs = loop.nowNs();
+        load.asked();
+        return completedFuture(again)
+                .thenCompose(repeated -> call(name, question.ask(repeated)))
+                .handle((answer, error) -> {
+                    if (error != null) {
+                        load.failed();
+                        throw Bugs.contain("asking " + name, error);
+                    }
+                    load.answered(askedNs);
+                    if (answer instanceof IndexerMessages.WithLoad loaded) {
+                        load.report(loaded.load());
+                    }
+                    return answer;
+                });
     }
 
-    private final class Race<R> {
-        final CompletableFuture<R> result = new CompletableFuture<>();
-        private final List<String> order;
-        private final Question<R> question;
-        private final long startNs = loop.nowNs();
-        private final Loop.Timer deadline;
-        private Loop.Timer hedge = () -> {};
-        /** The replicas that have refused, and wait for their turn to be asked again. */
-        private final Deque<String> refusers = new ArrayDeque<>();
+    private boolean haveMoved(List<String> replicas, Layout planned) {
+        List<Partition> now = access.metadata.state().layout().partitions();
+        return planned.partitions().stream()
+                .filter(partition -> partition.replicas().containsAll(replicas))
+                .anyMatch(before -> now.stream()
+                        .noneMatch(after ->
+                                after.id() == before.id() && after.replicas().equals(before.replicas())));
+    }
 
-        private String lastRefusal = "no answer in time";
-        private int asked;
-
-        Race(List<String> order, Question<R> question) {
-            this.order = order;
-            this.question = question;
-            this.deadline = loop.schedule(
-                    PATIENCE,
-                    () -> result.completeExceptionally(
-                            Failure.retryable("none of " + order + " can answer: " + lastRefusal)));
+    private boolean isUsable(ClusterState state, String name) {
+        Member member = state.members().get(name);
+        if ((member == null || !member.up()) && health.trusts(name)) {
+            health.suspect(name, "the metadata has it as down");
         }
+        return health.trusts(name);
+    }
 
-        void askNext() {
-            hedge.cancel();
-            if (asked < order.size() && !result.isDone()) {
-                String indexer = order.get(asked++);
-                // The delay follows the usual time, so that a cluster that is merely busy does not get all work twice.
-                hedge = loop.schedule(
-                        Duration.ofNanos(Math.clamp(3 * usualNs, LEAST_HEDGE_NS, MOST_HEDGE_NS)), this::hedge);
-                ask(indexer, false);
-            }
-        }
-
-        private void hedge() {
-            if (hedgeDebts.getOrDefault(order.getFirst(), 0) < HEDGE_BURST * REQUESTS_PER_HEDGE) {
-                hedgeDebts.merge(order.getFirst(), REQUESTS_PER_HEDGE, Integer::sum);
-                askNext();
-            } else {
-                hedge = loop.schedule(LATE_HEDGE, this::askNext);
-            }
-        }
-
-        private void ask(String indexer, boolean again) {
-            if (result.isDone()) {
-                return;
-            }
-            long sentNs = loop.nowNs();
-            loop.when(send(indexer, again), answer -> won(indexer, sentNs, answer), failure -> {
-                if (!failure.isTransient()) {
-                    stopTimers();
-                    result.completeExceptionally(failure);
-                    return;
-                }
-                lastRefusal = failure.getMessage();
-                failedAtNs.put(indexer, loop.nowNs());
-                askNext();
-                refusers.addLast(indexer);
-                if (refusers.size() == 1) {
-                    retryLater();
-                }
-            });
-        }
-
-        /** It may run in a timer, where a bug would stop the node. That fails only this request. */
-        private CompletableFuture<R> send(String indexer, boolean again) {
-            return CompletableFuture.completedFuture(again)
-                    .thenCompose(repeated -> call(indexer, question.ask(repeated)))
-                    .exceptionally(error -> {
-                        throw Bugs.contain("asking " + indexer, error);
-                    });
-        }
-
-        /**
-         * One replica at a time, and the more seldom the longer the request has waited. Otherwise refusing the backlog takes
-         * all of a replica's loop, and it never reads the log that would end its refusals.
-         */
-        private void retryLater() {
-            long pauseNs = (long) (Math.min(loop.nowNs() - startNs, MOST_RETRY_NS)
-                    * loop.random().nextDouble(0.5, 1));
-            loop.schedule(Duration.ofNanos(Math.max(LEAST_RETRY_NS, pauseNs)), () -> {
-                String indexer = refusers.removeFirst();
-                if (!refusers.isEmpty()) {
-                    retryLater();
-                }
-                ask(indexer, true);
-            });
-        }
-
-        private void won(String indexer, long sentNs, R answer) {
-            if (result.isDone()) {
-                return;
-            }
-            stopTimers();
-            usualNs += (loop.nowNs() - sentNs - usualNs) / 32;
-            if (!indexer.equals(order.getFirst())) {
-                failedAtNs.put(order.getFirst(), startNs);
-            }
-            result.complete(answer);
-        }
-
-        private void stopTimers() {
-            hedge.cancel();
-            deadline.cancel();
-        }
+    private ReplicaLoad loadOf(String name) {
+        return loads.computeIfAbsent(name, unseen -> new ReplicaLoad(loop));
     }
 }

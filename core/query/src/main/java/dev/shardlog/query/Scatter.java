@@ -1,155 +1,88 @@
 package dev.shardlog.query;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
-import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
-import dev.shardlog.runtime.Request;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
-/** Asks one replica of every partition, in one message for all the partitions that have the same replicas. */
+/** Admits searches, and chooses one replica of every partition for each. */
 final class Scatter {
-    /** The partitions that have the same replicas. */
-    private record Group(List<String> replicas, List<IndexerMessages.Target> targets) {}
+    /** The partitions that have the same replicas, and so share a message. */
+    record Group(List<String> replicas, List<IndexerMessages.Target> targets) {}
 
     /**
      * Whom a search is for.
      *
-     * @param preference searches with the same one go to the same replicas while those answer; empty for any
      * @param memory counts each answer as it arrives
      */
-    record Caller(String preference, SearchMemory.Reservation memory, long requestBytes) {}
+    record Caller(SearchParameters parameters, SearchMemory.Reservation memory, long requestBytes) {}
 
-    private static final long MOST_ANSWER_BYTES = 64 << 20;
+    private static final int MOST_TOKENS = 1024;
 
-    /** Room for a few of the largest documents, however many indexers answer. */
-    private static final long LEAST_ANSWER_BYTES = 4 << 20;
+    private final Access access;
+    private final Network network;
 
-    private final ReplicaSelector replicas;
+    /** By token, since each has queues of its own on the indexers, and searches of its own cost. */
+    private final Map<String, ReplicaSelector> selectors = new HashMap<>();
+
     private List<Group> groups = List.of();
     private long groupsVersion;
 
-    Scatter(Loop loop, Network network, Metadata metadata) {
-        this.replicas = new ReplicaSelector(loop, network, metadata);
+    Scatter(Access access, Network network) {
+        this.access = access;
+        this.network = network;
+    }
+
+    /**
+     * Throws {@code OVERLOADED} for the share of a token's searches that the busiest partition cannot take. If each
+     * indexer refused for itself, nearly every search would lose one partition and waste the work of the others.
+     */
+    void admit(ClusterState state, String token) {
+        ReplicaSelector selector = selectorOf(token);
+        double excess = 0;
+        for (Group group : groups(state)) {
+            excess = Math.max(excess, selector.excess(group.replicas()));
+        }
+        if (excess > 0 && access.loop.random().nextDouble() < excess) {
+            throw new Failure(
+                    Failure.Kind.OVERLOADED, "this token sends more searches than the indexers have time for");
+        }
     }
 
     /** Completes once a replica of every partition reflects the last refresh. */
-    CompletableFuture<List<IndexerMessages.Parts>> touch(ClusterState state) {
-        return ask(
-                groups(state),
-                "",
-                (targets, again) -> new IndexerMessages.SearchPartitions(
-                        targets, Search.counting(List.of()), null, new IndexerMessages.Sizes(0, 0), again),
-                parts -> {});
+    CompletableFuture<List<IndexerMessages.Searched>> touch(ClusterState state) {
+        IndexerMessages.Asker asker = new IndexerMessages.Asker("", 0, 0);
+        return Futures.all(groups(state).stream()
+                .map(group -> selectorOf(asker.token())
+                        .any(
+                                group.replicas(),
+                                again -> new IndexerMessages.SearchPartitions(
+                                        group.targets(), Search.counting(List.of()), null, asker, again)))
+                .toList());
     }
 
-    /** Takes a round to learn the statistics, if the search needs them and no one indexer has them all. */
     CompletableFuture<List<IndexerMessages.Part>> search(ClusterState state, Search search, Caller caller) {
-        List<Group> all = groups(state);
-        IndexerMessages.Sizes sizes = new IndexerMessages.Sizes(caller.requestBytes(), answerBytes(caller, all.size()));
-        CompletableFuture<@Nullable Statistics> statistics = search.needsStatistics() && all.size() > 1
-                ? this.<Statistics>ask(
-                                all,
-                                caller.preference(),
-                                (targets, again) -> new IndexerMessages.SurveyPartitions(targets, search, sizes, again),
-                                part -> caller.memory().add(part.bytes()))
-                        .thenApply(Statistics::sum)
-                : completedFuture(null);
-        return statistics.thenCompose(known -> {
-            Search brief = search.withTop(Ranking.share(search.top(), all.size()));
-            BiFunction<List<Group>, Search, CompletableFuture<List<IndexerMessages.Parts>>> round =
-                    (asked, wanted) -> ask(
-                            asked,
-                            caller.preference(),
-                            (targets, again) ->
-                                    new IndexerMessages.SearchPartitions(targets, wanted, known, sizes, again),
-                            parts -> caller.memory().add(parts.bytes()));
-            return round.apply(all, brief)
-                    .thenCompose(first -> complete(
-                            search,
-                            brief.top(),
-                            first,
-                            new BitSet(),
-                            nth -> round.apply(List.of(all.get(nth)), search).thenApply(List::getFirst)));
-        });
-    }
-
-    /**
-     * An answer is counted only once it has arrived, so each indexer is told how large it may be. Half of the memory is for
-     * the reply, and a group may have half as much again as its even share of the rest.
-     */
-    private static long answerBytes(Caller caller, int groups) {
-        long all = caller.memory().limit() / 2;
-        return Math.min(Math.min(all, MOST_ANSWER_BYTES), Math.max(LEAST_ANSWER_BYTES, all / groups * 3 / 2));
-    }
-
-    /**
-     * Each group was asked only for its likely share of the hits, so that a search moves little more than it returns. Any
-     * whose last hit made the cut may have more, and is asked again for all.
-     */
-    private static CompletableFuture<List<IndexerMessages.Part>> complete(
-            Search search,
-            int share,
-            List<IndexerMessages.Parts> answers,
-            BitSet askedInFull,
-            IntFunction<CompletableFuture<IndexerMessages.Parts>> askInFull) {
-        List<IndexerMessages.Part> parts =
-                answers.stream().flatMap(answer -> answer.parts().stream()).toList();
-        if (share == search.top()) {
-            return completedFuture(parts);
+        ReplicaSelector selector = selectorOf(caller.parameters().token());
+        String preference = caller.parameters().preference();
+        List<Group> chosen = new ArrayList<>();
+        for (Group group : groups(state)) {
+            chosen.add(new Group(
+                    preference.isEmpty()
+                            ? selector.byLoad(group.replicas())
+                            : selector.byTurn(group.replicas(), preference.hashCode()),
+                    group.targets()));
         }
-        List<Ranking.Ranked> lastHits = Ranking.best(search, parts).stream()
-                .filter(ranked -> ranked.place() == share - 1)
-                .toList();
-        int askedBefore = askedInFull.cardinality();
-        List<CompletableFuture<IndexerMessages.Parts>> next = new ArrayList<>();
-        for (IndexerMessages.Parts answer : answers) {
-            int nth = next.size();
-            boolean hasMore = !askedInFull.get(nth)
-                    && lastHits.stream().anyMatch(last -> answer.parts().contains(last.part()));
-            askedInFull.set(nth, hasMore || askedInFull.get(nth));
-            next.add(hasMore ? askInFull.apply(nth) : completedFuture(answer));
-        }
-        // Documents may have changed meanwhile and let another group's last hit in, so the new answers are judged too.
-        return askedInFull.cardinality() == askedBefore
-                ? completedFuture(parts)
-                : Futures.all(next).thenCompose(fuller -> complete(search, share, fuller, askedInFull, askInFull));
-    }
-
-    private <R> CompletableFuture<List<R>> ask(
-            List<Group> asked,
-            String preference,
-            BiFunction<List<IndexerMessages.Target>, Boolean, Request<R>> question,
-            Consumer<R> count) {
-        List<CompletableFuture<R>> answers = new ArrayList<>();
-        for (Group group : asked) {
-            ReplicaSelector.Question<R> asking = again -> question.apply(group.targets(), again);
-            CompletableFuture<R> answer = preference.isEmpty()
-                    ? replicas.any(group.replicas(), asking)
-                    : replicas.any(group.replicas(), preference.hashCode(), asking);
-            answers.add(answer.thenApply(arrived -> {
-                count.accept(arrived);
-                return arrived;
-            }));
-        }
-        return Futures.all(answers);
+        return new Rounds(state, selector, chosen, search, caller).run();
     }
 
     /** Whether a search goes to the same replicas, with the same floors, in both states. */
@@ -157,6 +90,13 @@ final class Scatter {
         return one.version() == other.version()
                 || (Arrays.equals(Refreshes.floors(one), Refreshes.floors(other))
                         && one.layout().partitions().equals(other.layout().partitions()));
+    }
+
+    private ReplicaSelector selectorOf(String token) {
+        if (selectors.size() > MOST_TOKENS) {
+            selectors.clear();
+        }
+        return selectors.computeIfAbsent(token, unseen -> new ReplicaSelector(access, network));
     }
 
     private List<Group> groups(ClusterState state) {

@@ -25,29 +25,29 @@ public final class SearchClient {
     private final Searching searching;
     private final DocumentClient documents;
 
-    /** @param tails {@code LogReader::tails} */
+    /** For a client that is in no zone. */
     public SearchClient(
             Loop loop,
             Network network,
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
-        this(
-                loop,
-                network,
-                metadata,
-                tails,
-                new SearchMemory(SearchMemory.shareOf(Runtime.getRuntime().maxMemory())));
+        this(loop, network, metadata, tails, SearchMemory.ofThisHeap(), "");
     }
 
+    /**
+     * @param tails {@code LogReader::tails}
+     * @param node where it runs
+     */
     public SearchClient(
             Loop loop,
             Network network,
             Metadata metadata,
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails,
-            SearchMemory memory) {
-        this.access = new Access(loop, metadata, tails);
-        this.indexers = new ReplicaSelector(loop, network, metadata);
-        this.scatter = new Scatter(loop, network, metadata);
+            SearchMemory memory,
+            String node) {
+        this.access = new Access(loop, metadata, node, tails);
+        this.indexers = new ReplicaSelector(access, network);
+        this.scatter = new Scatter(access, network);
         this.searching = new Searching(access, scatter, memory);
         this.documents = new DocumentClient(access, network, memory);
     }
@@ -61,7 +61,7 @@ public final class SearchClient {
         return access.begin()
                 .thenCompose(state -> access.tailsOf(state.shardNumbers()))
                 .thenCompose(found -> access.persist(() -> Refreshes.raise(access.metadata, found)))
-                .thenCompose(scatter::touch)
+                .thenCompose(raised -> access.persist(() -> scatter.touch(access.metadata.state())))
                 // Only now is an index that those writes created sure to be in the metadata.
                 .thenCompose(searchable -> access.read(state -> {
                     var _ = access.mappings.resolveAll(state, expression);

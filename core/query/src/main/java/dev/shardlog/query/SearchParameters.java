@@ -11,9 +11,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The parameters in the URL of a search. Most stand for members of its body, and win over them. */
-public record SearchParameters(Map<String, String> values) {
-    public static final SearchParameters NONE = new SearchParameters(Map.of());
+/**
+ * The parameters in the URL of a search. Most stand for members of its body, and win over them.
+ *
+ * @param token the name of the token that asks. Tokens have equal shares of the indexers' time
+ */
+public record SearchParameters(Map<String, String> values, String token) {
+    public static final SearchParameters NONE = new SearchParameters(Map.of(), "");
 
     public static final List<String> FOR_COUNT = List.of("preference");
     public static final List<String> FOR_SEARCH = List.of(
@@ -34,13 +38,17 @@ public record SearchParameters(Map<String, String> values) {
     public SearchParameters {
         // Every search has the statistics of its whole index, so the two types are one.
         String type = values.getOrDefault("search_type", "query_then_fetch");
-        if (!type.matches("(dfs_)?query_then_fetch")) {
+        if (!type.equals("query_then_fetch") && !type.equals("dfs_query_then_fetch")) {
             throw Failure.invalid("[search_type] [" + type + "] is not supported");
         }
         if (values.getOrDefault("preference", "").startsWith("_")) {
             throw Failure.invalid(
                     "[preference] [" + values.get("preference") + "] is not supported; use a string of your own");
         }
+    }
+
+    public SearchParameters(Map<String, String> values) {
+        this(values, "");
     }
 
     String preference() {

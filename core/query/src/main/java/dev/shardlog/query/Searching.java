@@ -83,11 +83,11 @@ public final class Searching {
         return replanning(PLANS, () -> search(indexes, parameters, body, startNs));
     }
 
-    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. */
+    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move. */
     private static CompletableFuture<JsonReply> replanning(int plans, Supplier<CompletableFuture<JsonReply>> run) {
         return run.get().exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
-            if (failure.kind() != Failure.Kind.GONE) {
+            if (failure.kind() != Failure.Kind.GONE && !failure.label().equals(ReplicaSelector.MOVED)) {
                 throw failure;
             }
             if (plans == 1) {
@@ -182,6 +182,7 @@ public final class Searching {
 
         private CompletableFuture<Plan<T>> start() {
             return access.begin().thenCompose(known -> {
+                scatter.admit(known, parameters.token());
                 CompletableFuture<View> confirmed = access.view(names);
                 Guess<T> guess = guessesHold ? guess(known) : null;
                 return confirmed.thenCompose(view -> {
@@ -225,7 +226,7 @@ public final class Searching {
                         return parse.apply(indexes, parameters.over(Json.read(body)), own);
                     })
                     .thenCompose(request -> {
-                        Scatter.Caller caller = new Scatter.Caller(parameters.preference(), own, own.bytes());
+                        Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes());
                         return scatter.search(state, searchOf.apply(request), caller)
                                 .thenApply(parts -> new Found<>(request, caller, parts));
                     });

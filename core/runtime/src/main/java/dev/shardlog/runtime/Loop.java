@@ -45,6 +45,11 @@ public interface Loop extends Executor {
     /** Returns a new lane for blocking work. */
     Worker worker(String name);
 
+    /** Like {@link #worker}, but it gives way to the node's other threads when processors are scarce. */
+    default Worker backgroundWorker(String name) {
+        return worker(name);
+    }
+
     default boolean hasElapsed(long sinceNs, Duration period) {
         return nowNs() - sinceNs >= period.toNanos();
     }

@@ -164,6 +164,16 @@ public record Timings(double scale) {
 
     // Readers, indexers and searches.
 
+    /** The least silence of a replica after which a get or a search goes to the next one as well. */
+    public Duration replicaHedge() {
+        return millis(25);
+    }
+
+    /** The same at most, however slow the usual answer is. */
+    public Duration longestReplicaHedge() {
+        return millis(500);
+    }
+
     /** The longest that an indexer holds a peer's poll for the tail of the log when nothing happens. */
     public Duration relayPoll() {
         return millis(50);

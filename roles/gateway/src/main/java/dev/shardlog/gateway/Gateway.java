@@ -45,6 +45,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.IndexClient;
 import dev.shardlog.query.SearchClient;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -84,7 +85,12 @@ public final class Gateway implements HttpServer.Handler {
             String token) {
         ClusterCalls cluster = new NetworkCalls(loop, network, metadata, backends);
         return new Gateway(
-                loop, node, token, metadata, cluster, new SearchClient(loop, network, metadata, cluster::tails));
+                loop,
+                node,
+                token,
+                metadata,
+                cluster,
+                new SearchClient(loop, network, metadata, cluster::tails, SearchMemory.ofThisHeap(), node));
     }
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {

@@ -62,7 +62,7 @@ final class Served implements AutoCloseable {
             if (indexers >= 0) {
                 cluster.create(indexers);
             }
-            SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails, memory);
+            SearchClient search = new SearchClient(loop, cluster, cluster, cluster::tails, memory, "writer-1");
             return new Gateway(loop, "writer-1", TOKEN, cluster, cluster, search);
         });
         url = URI.create(

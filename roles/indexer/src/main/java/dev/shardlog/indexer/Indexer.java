@@ -211,7 +211,7 @@ public final class Indexer {
     }
 
     /** Checked afterwards, since a search that a drop has overtaken finds only part of its index, or nothing. */
-    private IndexerMessages.Parts unlessDropped(Search search, IndexerMessages.Parts parts) {
+    private IndexerMessages.Searched unlessDropped(Search search, IndexerMessages.Searched parts) {
         search.scopes()
                 .forEach(scope ->
                         around.mappings().requireNotDropped(around.metadata().state(), scope.index()));

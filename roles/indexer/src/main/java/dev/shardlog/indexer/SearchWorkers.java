@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.query.Load;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -7,28 +8,44 @@ import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** The lanes that run searches, behind one queue. Lanes that are idle help with a large search. */
-final class SearchWorkers implements Worker {
+/**
+ * The lanes that run searches. Each token has a queue, and the queues share the lanes' time evenly.
+ *
+ * <p>A search cannot be interrupted, so sharing is not enough to keep others quick. There are also background lanes, whose
+ * threads give way to all others. Only those run a token that is overloaded or costly, or any while indexing is behind.
+ */
+final class SearchWorkers {
     private static final int MAX_QUEUED_PER_LANE = 256;
 
     /** By then its caller has asked another replica, so running it would only make later searches late too. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
-    private record Queued(long sinceNs, CompletableFuture<Worker> lane) {}
+    /** A background lane is slow on a busy machine, so a search first waits this long for an ordinary one. */
+    private static final Duration OVERFLOW_WAIT = Duration.ofMillis(10);
+
+    private static final Duration FADE_PERIOD = Duration.ofSeconds(1);
 
     private final Loop loop;
     private final int count;
     private final BooleanSupplier indexingIsBehind;
-    private final Deque<Queued> queue = new ArrayDeque<>();
+    private final Map<String, SearchQueue> queues = new LinkedHashMap<>();
 
     /** The last to finish comes first, since its caches are warm. */
     private final Deque<Worker> idle = new ArrayDeque<>();
 
-    /** While {@code indexingIsBehind}, half of the lanes rest and leave it their cores. */
+    private final Deque<Worker> idleInBackground = new ArrayDeque<>();
+
+    /** How much the queue that went last had been served. One that was idle starts there, with no credit. */
+    private double turnNs;
+
+    /** There are {@code count} ordinary lanes, and twice as many in the background. */
     SearchWorkers(Loop loop, int count, BooleanSupplier indexingIsBehind) {
         this.loop = loop;
         this.count = count;
@@ -36,33 +53,48 @@ final class SearchWorkers implements Worker {
         for (int lane = 0; lane < count; lane++) {
             idle.add(loop.worker("search-" + lane));
         }
+        for (int lane = count; lane < 3 * count; lane++) {
+            idleInBackground.add(loop.backgroundWorker("search-" + lane));
+        }
+        loop.every(FADE_PERIOD, () -> {
+            queues.values().removeIf(SearchQueue::fade);
+            queues.values().forEach(queue -> queue.compareWith(queues.values()));
+            dispatch();
+        });
     }
 
     /** Unlike one lane, it runs several tasks at a time. It fails as {@code OVERLOADED} rather than run one late. */
-    @Override
-    public <T> CompletableFuture<T> run(Callable<T> task) {
-        if (queue.size() >= MAX_QUEUED_PER_LANE * count) {
-            return CompletableFuture.failedFuture(overloaded());
-        }
-        Queued queued = new Queued(loop.nowNs(), new CompletableFuture<>());
-        CompletableFuture<T> result = queued.lane()
-                .thenCompose(lane -> lane.run(task).whenComplete((value, error) -> {
-                    idle.addFirst(lane);
-                    dispatch();
-                }));
-        queue.addLast(queued);
-        dispatch();
-        return result;
+    Worker of(String token) {
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return enqueue(queues.computeIfAbsent(token, unseen -> new SearchQueue(loop)), task);
+            }
+        };
     }
 
-    /** Runs the work on an idle lane, or not at all. One lane stays free for the next search. Any thread may call. */
+    Load loadOf(String token) {
+        SearchQueue queue = queues.get(token);
+        return queue == null ? Load.IDLE : queue.load();
+    }
+
+    /**
+     * Runs the work on an idle lane, or not at all. One lane stays free for the next search, and none helps while searches
+     * run in the background. Any thread may call.
+     */
     void offer(Runnable work) {
         loop.execute(() -> {
-            if (available() > 1) {
-                loop.detach(run(() -> {
-                    work.run();
-                    return Done.DONE;
-                }));
+            if (idle.size() > 1 && idleInBackground.size() == 2 * count) {
+                Worker lane = idle.removeFirst();
+                loop.after(
+                        lane.run(() -> {
+                            work.run();
+                            return Done.DONE;
+                        }),
+                        () -> {
+                            idle.addFirst(lane);
+                            dispatch();
+                        });
             }
         });
     }
@@ -71,20 +103,75 @@ final class SearchWorkers implements Worker {
         return count;
     }
 
+    private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
+        if (queue.waiting.size() >= MAX_QUEUED_PER_LANE * count) {
+            return CompletableFuture.failedFuture(overloaded());
+        }
+        if (queue.waiting.isEmpty()) {
+            queue.servedNs = Math.max(queue.servedNs, turnNs);
+        }
+        SearchQueue.Waiting waiting = new SearchQueue.Waiting(loop.nowNs(), new CompletableFuture<>());
+        CompletableFuture<T> result = waiting.lane().thenCompose(lane -> lane.run(task));
+        queue.waiting.addLast(waiting);
+        queue.compareWith(queues.values());
+        dispatch();
+        return result;
+    }
+
     private void dispatch() {
-        while (!queue.isEmpty()) {
-            if (loop.hasElapsed(queue.getFirst().sinceNs(), LONGEST_WAIT)) {
-                queue.removeFirst().lane().completeExceptionally(overloaded());
-            } else if (available() > 0) {
-                queue.removeFirst().lane().complete(idle.removeFirst());
-            } else {
+        while (true) {
+            SearchQueue next = null;
+            Deque<Worker> lanes = null;
+            for (SearchQueue queue : queues.values()) {
+                Deque<Worker> usable = lanesFor(queue);
+                if (usable != null && (next == null || queue.servedNs < next.servedNs)) {
+                    next = queue;
+                    lanes = usable;
+                }
+            }
+            if (next == null || lanes == null) {
                 return;
             }
+            turnNs = Math.max(turnNs, next.servedNs);
+            next.waiting.removeFirst().lane().complete(lend(lanes, next));
         }
     }
 
-    private int available() {
-        return idle.size() - (indexingIsBehind.getAsBoolean() ? count / 2 : 0);
+    /** The idle lanes that the queue's first search may have now, if any. */
+    private @Nullable Deque<Worker> lanesFor(SearchQueue queue) {
+        while (!queue.waiting.isEmpty() && hasWaited(queue, LONGEST_WAIT)) {
+            CompletableFuture<Worker> late = queue.waiting.removeFirst().lane();
+            loop.execute(() -> late.completeExceptionally(overloaded()));
+        }
+        boolean yields = queue.load().standing() || queue.costly || indexingIsBehind.getAsBoolean();
+        if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 4))) {
+            return null;
+        }
+        if (!yields && !idle.isEmpty()) {
+            return idle;
+        }
+        return !idleInBackground.isEmpty() && (yields || hasWaited(queue, OVERFLOW_WAIT)) ? idleInBackground : null;
+    }
+
+    private boolean hasWaited(SearchQueue queue, Duration wait) {
+        return loop.hasElapsed(queue.waiting.getFirst().sinceNs(), wait);
+    }
+
+    /** A worker for one task, which pays for its time and gives the lane back. */
+    private Worker lend(Deque<Worker> lanes, SearchQueue queue) {
+        Worker lane = lanes.removeFirst();
+        double chargedNs = queue.begin();
+        long startNs = loop.nowNs();
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return lane.run(task).whenComplete((value, error) -> {
+                    queue.end(chargedNs, loop.nowNs() - startNs);
+                    lanes.addFirst(lane);
+                    dispatch();
+                });
+            }
+        };
     }
 
     private static Failure overloaded() {

@@ -9,7 +9,6 @@ import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
-import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,29 +45,35 @@ final class Searches {
     }
 
     /** @param replicas gives them once they can answer */
-    CompletableFuture<Statistics> survey(
+    CompletableFuture<IndexerMessages.Surveyed> survey(
             IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.sizes(), replicas, (reader, budget) -> finder.survey(reader, asked.search(), budget));
+        return run(asked.asker(), replicas, (reader, budget) -> finder.survey(reader, asked.search(), budget))
+                .thenApply(counted -> new IndexerMessages.Surveyed(
+                        counted, lanes.loadOf(asked.asker().token())));
     }
 
-    CompletableFuture<IndexerMessages.Parts> search(
+    CompletableFuture<IndexerMessages.Searched> search(
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
         return run(
-                asked.sizes(),
-                replicas,
-                (reader, budget) -> finder.search(reader, asked.search(), asked.statistics(), budget));
+                        asked.asker(),
+                        replicas,
+                        (reader, budget) -> finder.search(reader, asked.search(), asked.statistics(), budget))
+                .thenApply(found -> new IndexerMessages.Searched(
+                        found, lanes.loadOf(asked.asker().token())));
     }
 
     private <T> CompletableFuture<T> run(
-            IndexerMessages.Sizes sizes, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
+            IndexerMessages.Asker asker, Supplier<CompletableFuture<List<Replica>>> replicas, Job<T> job) {
         return memory.during(reserved -> {
-                    reserved.add(sizes.requestBytes());
-                    Budget budget = new Budget(reserved, sizes.answerBytes());
+                    reserved.add(asker.requestBytes());
+                    Budget budget = new Budget(reserved, asker.answerBytes());
                     return replicas.get().thenCompose(ready -> {
                         List<IndexStore> stores =
                                 ready.stream().map(Replica::store).toList();
                         return FileGuard.run(
-                                lanes, ready.stream().map(Replica::guard).toList(), () -> runOn(stores, job, budget));
+                                lanes.of(asker.token()),
+                                ready.stream().map(Replica::guard).toList(),
+                                () -> runOn(stores, job, budget));
                     });
                 })
                 .exceptionally(error -> {

@@ -47,7 +47,8 @@ class SearchMemoryTest {
                 network,
                 new FakeMetadata(rig, gateway),
                 shards -> CompletableFuture.completedFuture(Map.of()),
-                new SearchMemory(gatewayBytes));
+                new SearchMemory(gatewayBytes),
+                "");
         rig.startAll()
                 .create(
                         "shop",
@@ -191,7 +192,7 @@ class SearchMemoryTest {
                     List.of(new IndexerMessages.Target(partition.id(), new long[floors])),
                     search,
                     null,
-                    new IndexerMessages.Sizes(0, SMALL),
+                    new IndexerMessages.Asker("", 0, SMALL),
                     true);
             assertThatThrownBy(() -> rig.world.await(gateway.network()
                             .call(rig.nodes.get("indexer-1").address(), request, Duration.ofSeconds(5))))

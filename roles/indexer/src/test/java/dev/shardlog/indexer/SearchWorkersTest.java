@@ -22,8 +22,10 @@ class SearchWorkersTest {
 
     /** Those that got a lane at once run. The others are too late when one is free. */
     private int searchesThatOutliveAStall() {
-        List<CompletableFuture<Integer>> searches =
-                Stream.generate(() -> lanes.run(ran::incrementAndGet)).limit(10).toList();
+        List<CompletableFuture<Integer>> searches = Stream.generate(
+                        () -> lanes.of("shop").run(ran::incrementAndGet))
+                .limit(10)
+                .toList();
         node.pause();
         world.after(Duration.ofSeconds(3), node::resume);
         assertThatThrownBy(() -> world.await(searches.getLast()))
@@ -37,13 +39,13 @@ class SearchWorkersTest {
     @Test
     void searchesThatWaitedTooLongAreRefusedUnrun() {
         assertThat(searchesThatOutliveAStall()).isEqualTo(4);
-        assertThat(world.await(lanes.run(ran::incrementAndGet))).isEqualTo(5);
+        assertThat(world.await(lanes.of("shop").run(ran::incrementAndGet))).isEqualTo(5);
     }
 
     @Test
-    void halfTheLanesRestWhileIndexingIsBehind() {
+    void onlyTheBackgroundLanesRunWhileIndexingIsBehind() {
         behind = true;
-        assertThat(searchesThatOutliveAStall()).isEqualTo(2);
+        assertThat(searchesThatOutliveAStall()).isEqualTo(8);
     }
 
     @Test

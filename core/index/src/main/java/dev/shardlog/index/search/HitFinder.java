@@ -141,7 +141,7 @@ final class HitFinder {
                 throw Failure.invalid("the boosts are so large that a score overflows");
             }
             Document whole = documents.read(hit.doc);
-            byte[] source = filter == null ? new byte[0] : filter.apply(whole.source());
+            byte[] source = filter == null || place >= search.sources() ? new byte[0] : filter.apply(whole.source());
             List<Key> keys = Sorts.keysOf(search.sort(), (FieldDoc) hit);
             budget.keep(HIT_BYTES
                     + 2L * whole.id().length()

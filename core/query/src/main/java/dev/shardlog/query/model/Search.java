@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param countUpTo matches past this many need not be counted
  * @param source null for none
  * @param thorough whether {@code terms} aggregations should return far more buckets than are shown
+ * @param sources how many of the first hits need their sources. The others' may be left empty
  */
 public record Search(
         List<Scope> scopes,
@@ -23,7 +24,22 @@ public record Search(
         boolean trackScores,
         @Nullable SourceFilter source,
         List<Aggregation> aggregations,
-        boolean thorough) {
+        boolean thorough,
+        int sources) {
+    /** With the sources of all its hits. */
+    public Search(
+            List<Scope> scopes,
+            List<SortOrder> sort,
+            List<Key> after,
+            int top,
+            int countUpTo,
+            boolean trackScores,
+            @Nullable SourceFilter source,
+            List<Aggregation> aggregations,
+            boolean thorough) {
+        this(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, top);
+    }
+
     /**
      * The queries for one index.
      *
@@ -57,8 +73,9 @@ public record Search(
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false)));
     }
 
-    public Search withTop(int hits) {
-        return new Search(scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough);
+    public Search withTop(int hits, int withSources) {
+        return new Search(
+                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, withSources);
     }
 
     public Search thoroughly() {

@@ -25,6 +25,10 @@ public final class SearchMemory {
         this.totalBytes = totalBytes;
     }
 
+    public static SearchMemory ofThisHeap() {
+        return new SearchMemory(shareOf(Runtime.getRuntime().maxMemory()));
+    }
+
     public static long shareOf(long heapBytes) {
         return heapBytes / 6;
     }

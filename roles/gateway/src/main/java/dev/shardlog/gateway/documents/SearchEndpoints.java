@@ -61,11 +61,13 @@ public final class SearchEndpoints {
     }
 
     private CompletableFuture<Reply> search(ApiCall call) {
-        return Replies.of(searching.search(call.indexes(), new SearchParameters(call.query()), call.body()));
+        return Replies.of(searching.search(
+                call.indexes(), new SearchParameters(call.query(), call.caller().name()), call.body()));
     }
 
     private CompletableFuture<Reply> count(ApiCall call) {
-        return Replies.of(searching.count(call.indexes(), new SearchParameters(call.query()), call.body()));
+        return Replies.of(searching.count(
+                call.indexes(), new SearchParameters(call.query(), call.caller().name()), call.body()));
     }
 
     private CompletableFuture<Reply> multiSearch(ApiCall call) {
@@ -131,7 +133,7 @@ public final class SearchEndpoints {
                 parameters.put(member.getKey(), text);
             }
         }
-        return new Item(indexes, new SearchParameters(parameters), body);
+        return new Item(indexes, new SearchParameters(parameters, call.caller().name()), body);
     }
 
     /** The searches of one {@code _msearch}, each of which succeeds or fails alone. */

@@ -53,4 +53,9 @@ record SkewedLoop(Loop real, LongSupplier skewMillis) implements Loop {
     public Worker worker(String name) {
         return real.worker(name);
     }
+
+    @Override
+    public Worker backgroundWorker(String name) {
+        return real.backgroundWorker(name);
+    }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.Load;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
@@ -31,8 +32,12 @@ final class CannedReplica {
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> completedFuture(new IndexerMessages.Found(true, DOCUMENT, get.tail())));
-        network.serve(IndexerMessages.SurveyPartitions.class, survey -> completedFuture(STATISTICS));
-        network.serve(IndexerMessages.SearchPartitions.class, asked -> completedFuture(find(asked.search())));
+        network.serve(
+                IndexerMessages.SurveyPartitions.class,
+                survey -> completedFuture(new IndexerMessages.Surveyed(STATISTICS, Load.IDLE)));
+        network.serve(
+                IndexerMessages.SearchPartitions.class,
+                asked -> completedFuture(new IndexerMessages.Searched(find(asked.search()), Load.IDLE)));
         network.serve(IndexerMessages.GetOutcomes.class, asked -> {
             int writes = asked.partitions().stream()
                     .mapToInt(places -> places.shards().length)
