@@ -25,6 +25,7 @@ public record Status(
         List<Integer> unsearchable,
         long rejectedWrites,
         Switching switching,
+        LayoutView layout,
         List<NodeView> nodes,
         List<ConsumerList.ConsumerView> consumers) {
     /**

@@ -93,10 +93,13 @@ public record ClusterState(
 
     public Shard shard(int number) {
         if (number < 0 || number >= shards.size()) {
-            throw new Failure(
-                    Failure.Kind.NOT_FOUND, "no shard " + number + "; the shards are 0-" + (shards.size() - 1));
+            throw noShard(number, shards.size());
         }
         return shards.get(number);
+    }
+
+    static Failure noShard(int number, int count) {
+        return new Failure(Failure.Kind.NOT_FOUND, "no shard " + number + "; the shards are 0-" + (count - 1));
     }
 
     public BackendSpec backend(String name) {

@@ -71,7 +71,7 @@ public sealed interface Command
             int count = PartitionCount.wanted(settings, zones, PartitionCount.Load.NONE);
             List<Partition> empty =
                     Layout.divide(IntStream.range(0, settings.shards()).boxed().toList(), count, 0);
-            List<List<String>> holders = ReplicaPlacement.choose(empty, settings.replicas(), zones, Set.of(), true);
+            List<List<String>> holders = ReplicaPlacement.choose(empty, settings.replicas(), zones, Set.of());
             List<Partition> placed = empty.stream()
                     .map(each -> new Partition(each.id(), each.shards(), holders.get(each.id())))
                     .toList();

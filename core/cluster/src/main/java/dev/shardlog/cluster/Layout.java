@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +29,9 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
                 return partition;
             }
         }
-        throw new Failure(Failure.Kind.NOT_FOUND, "no indexer holds shard " + shard);
+        throw ClusterState.noShard(
+                shard,
+                partitions.stream().mapToInt(each -> each.shards().size()).sum());
     }
 
     /** The indexers that answer for a shard; none in a plain log. */
@@ -57,7 +58,7 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
     }
 
     public boolean isChanging() {
-        return !next.isEmpty() || partitions.stream().anyMatch(Partition::isMoving);
+        return stale || !next.isEmpty() || partitions.stream().anyMatch(Partition::isMoving);
     }
 
     public Layout withPartitions(List<Partition> changed) {

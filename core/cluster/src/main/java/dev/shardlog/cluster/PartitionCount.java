@@ -26,6 +26,10 @@ public final class PartitionCount {
     /** What the whole cluster holds and takes, counting one replica. */
     public record Load(long documents, long bytes, long writesPerSecond) {
         public static final Load NONE = new Load(0, 0, 0);
+
+        public Load doubled() {
+            return new Load(2 * documents, 2 * bytes, 2 * writesPerSecond);
+        }
     }
 
     private PartitionCount() {}
@@ -35,17 +39,27 @@ public final class PartitionCount {
         if (settings.partitions() != Settings.AUTO) {
             return Math.min(settings.partitions(), settings.shards());
         }
-        long expected = Math.min(
-                MOST_UNMEASURED, Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH));
-        long measured = Math.max(
-                nearest(load.writesPerSecond(), WRITES_PER_SECOND_EACH),
-                Math.max(nearest(load.documents(), DOCUMENTS_EACH), nearest(load.bytes(), BYTES_EACH)));
-        // More would put several on one indexer, which spreads nothing.
-        int most = Math.max(1, zones.size() / ReplicaPlacement.LEAST_REPLICAS);
+        int expected = Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH);
         int count = settings.replicas() == Settings.AUTO
-                ? Math.clamp(Math.max(expected, measured), 1, most)
+                ? Math.clamp(Math.min(expected, MOST_UNMEASURED), needed(settings, zones, load), most(settings, zones))
                 : Math.max(least(settings, zones), evenCount(zones.size(), settings.replicas()));
         return Math.min(count, settings.shards());
+    }
+
+    /** What the load alone calls for, if both numbers are left to the cluster; otherwise 1. */
+    public static int needed(Settings settings, Map<String, String> zones, Load load) {
+        if (settings.replicas() != Settings.AUTO || settings.partitions() != Settings.AUTO) {
+            return 1;
+        }
+        long count = Math.max(
+                nearest(load.writesPerSecond(), WRITES_PER_SECOND_EACH),
+                Math.max(nearest(load.documents(), DOCUMENTS_EACH), nearest(load.bytes(), BYTES_EACH)));
+        return Math.clamp(count, 1, most(settings, zones));
+    }
+
+    /** More would put several on one indexer, which spreads nothing. */
+    private static int most(Settings settings, Map<String, String> zones) {
+        return Math.clamp(zones.size() / ReplicaPlacement.LEAST_REPLICAS, 1, settings.shards());
     }
 
     /** With fewer, a fixed number of replicas would leave an indexer idle, or a partition in one zone. */

@@ -84,16 +84,18 @@ public final class ReplicaPlacement {
      *
      * @param replicas a number, or {@link Settings#AUTO} for as many as it takes to use every indexer
      * @param zones the zone of each indexer that may hold copies; at least one
-     * @param down those of them that are expected back. They keep their copies, and are the last to get new ones
-     * @param rebalance false to move only the copies that must
+     * @param down those of them that are expected back. While there are any, only the copies that must move do
      */
     public static List<List<String>> choose(
-            List<Partition> partitions, int replicas, Map<String, String> zones, Set<String> down, boolean rebalance) {
+            List<Partition> partitions, int replicas, Map<String, String> zones, Set<String> down) {
         ReplicaPlacement placement = new ReplicaPlacement(zones, down);
         partitions.forEach(partition -> placement.all.add(placement.new Copies(partition)));
         placement.count(replicas);
-        placement.trimAndFill();
-        if (rebalance && down.isEmpty()) {
+        if (down.isEmpty() || replicas != Settings.AUTO) {
+            placement.trim();
+        }
+        placement.fill();
+        if (down.isEmpty()) {
             placement.improve();
         }
         if (replicas == Settings.AUTO) {
@@ -114,12 +116,15 @@ public final class ReplicaPlacement {
         }
     }
 
-    private void trimAndFill() {
+    private void trim() {
         for (Copies copies : all) {
             while (copies.holders.size() > copies.wanted) {
                 copies.remove(Collections.max(copies.holders, Comparator.comparingLong(copies::cost)));
             }
         }
+    }
+
+    private void fill() {
         for (Copies copies : all) {
             while (copies.holders.size() < copies.wanted) {
                 copies.add(copies.cheapest());

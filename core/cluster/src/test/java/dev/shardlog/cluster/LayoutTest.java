@@ -32,7 +32,7 @@ final class LayoutTest {
     }
 
     private static List<Partition> placed(List<Partition> partitions, int replicas, Map<String, String> zones) {
-        List<List<String>> holders = ReplicaPlacement.choose(partitions, replicas, zones, Set.of(), true);
+        List<List<String>> holders = ReplicaPlacement.choose(partitions, replicas, zones, Set.of());
         return IntStream.range(0, partitions.size())
                 .mapToObj(nth -> new Partition(nth, partitions.get(nth).shards(), holders.get(nth)))
                 .toList();
@@ -100,6 +100,12 @@ final class LayoutTest {
 
                 String what = "seed " + seed + ", " + replicas + " replicas in " + zones + ": " + partitions;
                 assertThat(placed(partitions, replicas, zones)).as(what).isEqualTo(partitions);
+                for (String down : zones.keySet()) {
+                    assertThat(ReplicaPlacement.choose(partitions, replicas, zones, Set.of(down)))
+                            .as("while %s is down; %s", down, what)
+                            .isEqualTo(
+                                    partitions.stream().map(Partition::replicas).toList());
+                }
                 Settings settings = new Settings("test", 64, replicas, 0, new TreeMap<>());
                 if (partitions.size() >= PartitionCount.least(settings, zones)) {
                     assertThat(copies(partitions)).as(what).containsAll(zones.keySet());

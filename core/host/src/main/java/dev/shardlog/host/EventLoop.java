@@ -17,8 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -126,11 +127,18 @@ public final class EventLoop implements Loop, AutoCloseable {
     }
 
     private Worker worker(String lane, Runnable first) {
-        ExecutorService executor = Executors.newSingleThreadExecutor(
+        // An idle thread ends, so that the workers of a partition that has moved away cost nothing.
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                1,
+                1,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
                 tasks -> Thread.ofPlatform().name(name + "-" + lane).daemon().unstarted(() -> {
                     first.run();
                     tasks.run();
                 }));
+        executor.allowCoreThreadTimeOut(true);
         workers.add(executor);
         return new Worker() {
             @Override

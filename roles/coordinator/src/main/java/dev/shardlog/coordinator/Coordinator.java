@@ -138,6 +138,6 @@ public final class Coordinator {
         if (!Balancer.isEven(metadata.state())) {
             return "an even spread of shards";
         }
-        return metadata.state().layout().isChanging() ? "partitions to move between indexers" : drainer.trouble();
+        return drainer.trouble();
     }
 }

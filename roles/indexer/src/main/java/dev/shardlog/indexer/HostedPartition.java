@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One partition on one indexer, for the life of the node. It keeps a {@link Replica} open, by a {@link Recovery} each
+ * One partition on one indexer, for as long as it has the files. It keeps a {@link Replica} open, by a {@link Recovery} each
  * time one ends.
  */
 final class HostedPartition {
@@ -32,15 +32,16 @@ final class HostedPartition {
     private final long bufferBytes;
     private final Replica.Lanes lanes;
     private final Snapshots snapshots;
+    private final SnapshotScrubber scrubber;
 
     private @Nullable Replica replica;
     private long[] openedAt = {};
     private String opening = "opening its files";
     private long rejections;
-    private boolean held = true;
+    private boolean held;
 
     /** Whether nothing is open, or opening, or closing. */
-    private boolean idle;
+    private boolean idle = true;
 
     /** What the machine ran out of, until the replica has caught up and committed again. */
     private @Nullable String shortage;
@@ -54,19 +55,40 @@ final class HostedPartition {
         this.lanes = new Replica.Lanes(
                 around.loop().worker("apply-" + partition.id()), around.loop().worker("index-" + partition.id()));
         this.snapshots = new Snapshots(around, partition);
-        new SnapshotScrubber(around, partition).start();
-        open(true);
+        this.scrubber = new SnapshotScrubber(around, partition);
     }
 
-    /** Says whether the partition still lists this node. One that no longer does is closed, and its files are deleted. */
-    void hold(boolean listed) {
-        held = listed;
-        if (listed && idle) {
+    Partition partition() {
+        return partition;
+    }
+
+    /** Keeps it open from now on. */
+    void hold() {
+        held = true;
+        scrubber.start();
+        if (idle) {
             idle = false;
             open(true);
-        } else if (!listed && replica != null) {
+        }
+    }
+
+    /** In place of {@link #tick} once it is no longer listed: it follows the log, and leaves snapshots to others. */
+    void linger() {
+        held = false;
+        scrubber.stop();
+        if (replica != null) {
+            replica.tick();
+        }
+    }
+
+    /** Closes it. Returns true once nothing uses its files. */
+    boolean release() {
+        held = false;
+        scrubber.stop();
+        if (replica != null) {
             close("no longer one of its replicas", false);
         }
+        return idle;
     }
 
     private void open(boolean tryLocal) {
@@ -75,7 +97,7 @@ final class HostedPartition {
 
     private void attempt(Recovery recovery) {
         if (!held) {
-            around.loop().after(recovery.deleteFiles(), () -> idle = true);
+            idle = true;
             return;
         }
         around.loop()
@@ -188,21 +210,30 @@ final class HostedPartition {
             return opening;
         }
         Lag lag = replica.lag();
-        return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log of shards " + partition.shards();
+        return lag.hasCaughtUp() && !lag.isLagging() ? "" : "catching up with the log for partition " + partition.id();
     }
 
     Condition.Copy report(ClusterState state, boolean warm) {
         if (replica == null) {
             return new Condition.Copy(partition.id(), false, false, 0, 0, 0);
         }
-        Snapshot snapshot = Snapshot.of(state, partition);
         return new Condition.Copy(
                 partition.id(),
                 warm && waitingFor().isEmpty(),
-                snapshot == null || !snapshot.damaged(),
+                isDurable(replica, state),
                 replica.store().tally().documents(),
                 0,
                 Arrays.stream(replica.searchable()).sum());
+    }
+
+    /** A partition that is being built needs a snapshot of its own, since those that it came from will be deleted. */
+    private boolean isDurable(Replica open, ClusterState state) {
+        Snapshot snapshot = Snapshot.of(state, partition);
+        boolean stored = snapshot != null
+                ? !snapshot.damaged()
+                : !state.layout().isBuilding(partition.id())
+                        || Arrays.stream(open.searchable()).allMatch(position -> position == 0);
+        return stored && open.lag().hasCaughtUp() && lineageOf(open) == Lineage.SETTLED;
     }
 
     boolean isBehind() {

@@ -1,9 +1,9 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.index.files.DeferringFolder;
-import dev.shardlog.index.files.DiskFolder;
+import dev.shardlog.index.store.IndexFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
@@ -12,6 +12,21 @@ import org.apache.lucene.store.Directory;
 public interface IndexFolders {
     /** Opens one partition's folder, creating it if it is absent. */
     Directory open(int partition) throws IOException;
+
+    /** The partitions that have a folder. */
+    default Set<Integer> list() throws IOException {
+        return Set.of();
+    }
+
+    /** Deletes a partition's folder, which nothing has open. */
+    default void delete(int partition) throws IOException {
+        IndexFiles.keepOnly(open(partition), Set.of());
+    }
+
+    /** How much more the folders can hold. */
+    default long freeBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
 
     default MergeScheduler newMergeScheduler() {
         return new Merges();
@@ -24,6 +39,6 @@ public interface IndexFolders {
 
     /** Real folders. */
     static IndexFolders under(Path root) {
-        return partition -> new DeferringFolder(new DiskFolder(root.resolve("partition-" + partition)));
+        return new DiskFolders(root);
     }
 }

@@ -28,11 +28,13 @@ record Snapshot(
         boolean damaged,
         @Nullable String lineage,
         long documents) {
+    static final String PREFIX = "snapshots/";
+
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
     static String keyOf(Partition partition) {
-        return "snapshots/" + partition.id();
+        return PREFIX + partition.id();
     }
 
     static @Nullable Snapshot of(ClusterState state, Partition partition) {

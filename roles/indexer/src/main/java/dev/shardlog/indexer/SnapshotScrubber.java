@@ -22,6 +22,8 @@ final class SnapshotScrubber {
     private final Loop loop;
     private final Partition partition;
     private final SnapshotObjects objects;
+    private boolean wanted;
+    private boolean running;
 
     SnapshotScrubber(IndexerContext around, Partition partition) {
         this.around = around;
@@ -31,7 +33,22 @@ final class SnapshotScrubber {
     }
 
     void start() {
-        loop.schedule(REST, () -> loop.after(pass(), this::start));
+        wanted = true;
+        if (!running) {
+            running = true;
+            rest();
+        }
+    }
+
+    void stop() {
+        wanted = false;
+    }
+
+    private void rest() {
+        running = wanted;
+        if (running) {
+            loop.schedule(REST, () -> loop.after(pass(), this::rest));
+        }
     }
 
     private CompletableFuture<Done> pass() {
@@ -43,7 +60,7 @@ final class SnapshotScrubber {
         ClusterState state = around.metadata().state();
         Snapshot snapshot = Snapshot.of(state, partition);
         boolean first = Recovery.replicasUp(state, partition).stream().limit(1).anyMatch(around.name()::equals);
-        return first && snapshot != null && !snapshot.damaged() ? snapshot : null;
+        return wanted && first && snapshot != null && !snapshot.damaged() ? snapshot : null;
     }
 
     private CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {

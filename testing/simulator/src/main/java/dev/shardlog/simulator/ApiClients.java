@@ -34,7 +34,7 @@ final class ApiClients {
     /** It moves from {@code shop-0} to {@code shop-1}, and so on. */
     static final String ALIAS = "shop";
 
-    private static final int SHELVED = 24;
+    static final int SHELVED = 24;
     private static final int SECONDS_TO_GREEN = 120;
     private static final String MAPPING =
             "{\"mappings\":{\"properties\":{\"n\":{\"type\":\"long\"},\"price\":{\"type\":\"double\"}}}}";

@@ -268,6 +268,9 @@ public final class SimCluster {
                 return name + " waits for " + condition(name).waitingFor();
             }
         }
+        if (newest.layout().isChanging()) {
+            return "changing: " + newest.layout();
+        }
         for (Shard shard : newest.shards()) {
             if (!shard.settledOn(shard.desired())) {
                 return "not settled: " + shard;

@@ -13,6 +13,8 @@ import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.store.BaseDirectory;
@@ -44,6 +46,14 @@ final class SimFolders implements IndexFolders {
     @Override
     public MergeScheduler newMergeScheduler() {
         return new SerialMergeScheduler();
+    }
+
+    @Override
+    public Set<Integer> list() {
+        return disk.list().stream()
+                .filter(name -> name.matches("[0-9]+/.*"))
+                .map(name -> Integer.valueOf(name.substring(0, name.indexOf('/'))))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private final class Folder extends BaseDirectory {

@@ -77,6 +77,7 @@ final class Diagnosis {
                         PlanEndpoints.views(state),
                         List.copyOf(held),
                         shardsWhere(this::hasFallenBack)),
+                LayoutViews.of(state, conditions()),
                 nodes,
                 ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()));
     }
@@ -150,6 +151,10 @@ final class Diagnosis {
                 }
                 condition(node.name()).problems().forEach(problem -> reasons.add(node.name() + ": " + problem));
             }
+        }
+        String change = LayoutViews.of(state, conditions()).change();
+        if (!change.isEmpty()) {
+            reasons.add(change);
         }
         List<Integer> exposed = shardsWhere(this::isShortOfCopies);
         if (!exposed.isEmpty()) {

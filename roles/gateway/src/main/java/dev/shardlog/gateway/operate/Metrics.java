@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.client.api.Health;
+import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.client.api.Status.NodeView;
 import dev.shardlog.client.api.Switching;
@@ -100,6 +101,7 @@ public final class Metrics {
                 status.unsearchable().size());
         gauges.set("rejected.writes", "Acknowledged writes in the log that were not applied", status.rejectedWrites());
         switching(status.switching(), gauges);
+        layout(status.layout(), gauges);
         for (ConsumerView consumer : status.consumers()) {
             String[] tags = {"consumer", consumer.name()};
             gauges.set("consumer.lag", "Writes that a consumer has not passed", consumer.lag(), tags);
@@ -129,6 +131,24 @@ public final class Metrics {
             return registry.scrape();
         } finally {
             registry.close();
+        }
+    }
+
+    private static void layout(LayoutView layout, Gauges gauges) {
+        gauges.set(
+                "partitions",
+                "Partitions that are searched",
+                layout.partitions().size());
+        gauges.set(
+                "partitions.building",
+                "Partitions that will replace them",
+                layout.next().size());
+        gauges.set("replicas.pending", "Copies that are catching up or leaving", layout.pending());
+        for (LayoutView.PartitionView partition : layout.partitions()) {
+            String[] tags = {"partition", String.valueOf(partition.id())};
+            gauges.set("partition.documents", "Documents in a partition", partition.documents(), tags);
+            gauges.set("partition.bytes", "Size of one copy", partition.bytes(), tags);
+            gauges.set("partition.replicas.ready", "Copies that are up and caught up", partition.ready(), tags);
         }
     }
 

@@ -14,7 +14,19 @@ function dot({ name, liveness, waiting_for }, confirmed) {
   });
 }
 
+function describeLayout({ partitions }) {
+  if (partitions.length === 0) {
+    return "";
+  }
+  const copies = partitions.map(({ replicas }) => replicas.filter(({ state }) => state !== "joining").length);
+  const [least, most] = [Math.min(...copies), Math.max(...copies)];
+  const documents = partitions.reduce((sum, partition) => sum + partition.documents, 0);
+  const replicas = least === most ? most : `${least} to ${most}`;
+  return `Partitions: ${partitions.length}. Replicas of each: ${replicas}. Documents: ${count(documents)}.`;
+}
+
 export function drawTables(status) {
+  byId("layout").textContent = describeLayout(status.layout);
   show(
     byId("nodes"),
     [...Map.groupBy(status.nodes, ({ role }) => role)].flatMap(([role, nodes]) => [

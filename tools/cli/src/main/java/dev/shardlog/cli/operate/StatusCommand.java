@@ -6,6 +6,9 @@ import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.cli.common.TextTable;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.LayoutView;
+import dev.shardlog.client.api.LayoutView.PartitionView;
+import dev.shardlog.client.api.LayoutView.ReplicaView;
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.protocol.ShardSet;
@@ -14,12 +17,15 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the shards on each backend, the nodes and the consumers' lag.")
+@Command(
+        name = "status",
+        description = "Show the shards on each backend, the partitions, the nodes and the consumers' lag.")
 public final class StatusCommand extends CliCommand {
     @Mixin
     private ClusterAccess cluster = new ClusterAccess();
@@ -38,6 +44,7 @@ public final class StatusCommand extends CliCommand {
         out.println();
         printBackends(status, out);
         out.println();
+        printLayout(status.layout(), out);
         TextTable nodes = new TextTable("NODE", "ZONE", "STATE", "SHARDS", "STORED", "API", "WAITING FOR");
         status.nodes()
                 .forEach(node -> nodes.add(
@@ -98,6 +105,36 @@ public final class StatusCommand extends CliCommand {
                         size(backend.freeBytes()),
                         backend.excluded() ? "excluded" : "allowed"));
         backends.print(out);
+    }
+
+    private static void printLayout(LayoutView layout, PrintWriter out) {
+        if (layout.partitions().isEmpty()) {
+            return;
+        }
+        TextTable partitions = new TextTable("PARTITION", "SHARDS", "DOCUMENTS", "SIZE", "READY", "ZONES", "CHANGE");
+        for (PartitionView partition : Stream.concat(layout.partitions().stream(), layout.next().stream())
+                .toList()) {
+            partitions.add(
+                    partition.id(),
+                    partition.shards().size(),
+                    String.format(Locale.ROOT, "%,d", partition.documents()),
+                    size(partition.bytes()),
+                    partition.ready() + " of " + partition.replicas().size(),
+                    partition.replicas().stream()
+                            .map(ReplicaView::zone)
+                            .distinct()
+                            .count(),
+                    layout.next().contains(partition) ? "being built" : moves(partition));
+        }
+        partitions.print(out);
+        out.println();
+    }
+
+    private static String moves(PartitionView partition) {
+        return partition.replicas().stream()
+                .filter(replica -> !replica.state().equals(LayoutView.SERVING))
+                .map(replica -> replica.indexer() + " " + replica.state())
+                .collect(joining(", "));
     }
 
     private static void printUnlessEmpty(String label, List<Integer> shards, PrintWriter out) {

@@ -1,31 +1,28 @@
-package dev.shardlog.coordinator;
+package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.Partition;
 import dev.shardlog.runtime.Condition;
 import java.util.Map;
 import java.util.Optional;
 
 /** What the indexers that are up last said of their copies. */
-record CopyReports(ClusterState state, Map<String, Condition> conditions) {
-    boolean isUp(String indexer) {
+public record CopyReports(ClusterState state, Map<String, Condition> conditions) {
+    public boolean isUp(String indexer) {
         Member member = state.members().get(indexer);
         return member != null && member.up();
     }
 
-    Optional<Condition.Copy> of(Partition partition, String indexer) {
+    public Optional<Condition.Copy> of(Partition partition, String indexer) {
         return conditions.getOrDefault(indexer, Condition.STARTING).copies().stream()
                 .filter(copy -> copy.partition() == partition.id() && isUp(indexer))
                 .findFirst();
     }
 
-    boolean hasCaughtUp(Partition partition, String indexer) {
+    public boolean hasCaughtUp(Partition partition, String indexer) {
         return of(partition, indexer).filter(Condition.Copy::caughtUp).isPresent();
     }
 
     /** Whether another copy may be given up for this one. */
-    boolean canStandIn(Partition partition, String indexer) {
+    public boolean canStandIn(Partition partition, String indexer) {
         return of(partition, indexer)
                 .filter(copy -> copy.caughtUp() && copy.durable())
                 .isPresent();

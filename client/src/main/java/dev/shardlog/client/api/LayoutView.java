@@ -1,0 +1,28 @@
+package dev.shardlog.client.api;
+
+import java.util.List;
+
+/**
+ * The search index's part of {@link Status}.
+ *
+ * @param partitions those that are searched; none in a plain log
+ * @param next those that are being built to replace them all
+ * @param pending how many copies have yet to catch up or to leave
+ * @param change what is under way, in words for an operator; empty if nothing is
+ */
+public record LayoutView(List<PartitionView> partitions, List<PartitionView> next, long pending, String change) {
+    public static final String SERVING = "serving";
+    public static final String JOINING = "joining";
+    public static final String LEAVING = "leaving";
+    public static final String BUILDING = "building";
+
+    /** Its sizes are those of its largest copy. */
+    public record PartitionView(int id, List<Integer> shards, long documents, long bytes, List<ReplicaView> replicas) {
+        public long ready() {
+            return replicas.stream().filter(ReplicaView::caughtUp).count();
+        }
+    }
+
+    /** @param state {@link #SERVING}, {@link #JOINING}, {@link #LEAVING} or {@link #BUILDING} */
+    public record ReplicaView(String indexer, String zone, String state, boolean caughtUp) {}
+}

@@ -1,0 +1,69 @@
+package dev.shardlog.gateway.operate;
+
+import dev.shardlog.client.api.LayoutView;
+import dev.shardlog.client.api.LayoutView.PartitionView;
+import dev.shardlog.client.api.LayoutView.ReplicaView;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.CopyReports;
+import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.runtime.Condition;
+import java.util.List;
+import java.util.Map;
+
+/** Describes the layout, and how far a change of it has come. */
+final class LayoutViews {
+    private LayoutViews() {}
+
+    static LayoutView of(ClusterState state, Map<String, Condition> conditions) {
+        Layout layout = state.layout();
+        CopyReports reports = new CopyReports(state, conditions);
+        List<PartitionView> partitions =
+                layout.partitions().stream().map(each -> view(each, reports)).toList();
+        List<PartitionView> next =
+                layout.next().stream().map(each -> view(each, reports)).toList();
+        if (!next.isEmpty()) {
+            long copies =
+                    next.stream().mapToLong(each -> each.replicas().size()).sum();
+            long ready = next.stream().mapToLong(PartitionView::ready).sum();
+            String change = "going from %d partitions to %d: %d of %d new copies have caught up"
+                    .formatted(partitions.size(), next.size(), ready, copies);
+            return new LayoutView(partitions, next, copies - ready, change);
+        }
+        long joining = layout.all().mapToLong(each -> each.joining().size()).sum();
+        long leaving = layout.all().mapToLong(each -> each.leaving().size()).sum();
+        String change = joining + leaving > 0
+                ? "replicas are moving: %d to join and %d to leave".formatted(joining, leaving)
+                : layout.stale() ? "the number of partitions has yet to be chosen" : "";
+        return new LayoutView(partitions, next, joining + leaving, change);
+    }
+
+    private static PartitionView view(Partition partition, CopyReports reports) {
+        ClusterState state = reports.state();
+        List<Condition.Copy> copies = partition.holders().stream()
+                .flatMap(name -> reports.of(partition, name).stream())
+                .toList();
+        return new PartitionView(
+                partition.id(),
+                partition.shards(),
+                copies.stream().mapToLong(Condition.Copy::documents).max().orElse(0),
+                copies.stream().mapToLong(Condition.Copy::bytes).max().orElse(0),
+                partition.holders().stream()
+                        .map(name -> new ReplicaView(
+                                name,
+                                state.zoneOf(name),
+                                stateOf(name, partition, state.layout()),
+                                reports.hasCaughtUp(partition, name)))
+                        .toList());
+    }
+
+    private static String stateOf(String indexer, Partition partition, Layout layout) {
+        if (layout.isBuilding(partition.id())) {
+            return LayoutView.BUILDING;
+        }
+        if (partition.joining().contains(indexer)) {
+            return LayoutView.JOINING;
+        }
+        return partition.leaving().contains(indexer) ? LayoutView.LEAVING : LayoutView.SERVING;
+    }
+}
