@@ -337,7 +337,8 @@ public final class HttpApi implements AutoCloseable {
                 .handle((response, error) -> {
                     if (error != null) {
                         Failure failure = Failure.of(error);
-                        boolean again = call.repeatable() || failure.kind() == Failure.Kind.RETRYABLE;
+                        // Only after a broken connection or a timeout can the request have arrived.
+                        boolean again = call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN;
                         return again && !rest.isEmpty()
                                 ? attempt(call, rest, refusalsLeft)
                                 : CompletableFuture.<byte[]>failedFuture(failure);

@@ -1,5 +1,6 @@
 package dev.shardlog.host;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
@@ -46,6 +47,9 @@ final class Handshake {
 
     private final Credentials credentials;
 
+    /** The cluster that first welcomed this process as a client. A listener of any other is a stranger, and gets no token. */
+    private @Nullable String welcomedBy;
+
     Handshake(Credentials credentials) {
         this.credentials = credentials;
     }
@@ -63,6 +67,9 @@ final class Handshake {
     }
 
     Response respond(Challenge challenge) {
+        if (welcomedBy != null && (!welcomedBy.equals(challenge.clusterId()) || challenge.protocol() < PROTOCOL)) {
+            throw Failure.unknown("it belongs to another cluster, or is of an earlier release");
+        }
         checkProtocol(challenge.protocol());
         if (!credentials.isNode()) {
             return new Response(
@@ -86,6 +93,9 @@ final class Handshake {
         if (response.node()
                 && !MessageDigest.isEqual(welcome.proof(), proof("listener", challenge, response.nonce()))) {
             throw denied("it does not hold this cluster's key");
+        }
+        if (!response.node()) {
+            welcomedBy = challenge.clusterId();
         }
     }
 

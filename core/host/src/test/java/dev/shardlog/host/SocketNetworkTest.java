@@ -177,6 +177,17 @@ class SocketNetworkTest {
     }
 
     @Test
+    void anotherClusterAtAWritersAddressDoesNotEndAClient() {
+        End client = new End(Credentials.client("token"));
+        Echo echo = new Echo(new byte[1]);
+        assertThat(outcome(client.call(address, echo))).isNull();
+        for (String itsToken : List.of("token", "other")) {
+            Address stranger = new End(Credentials.node("other", "secret", itsToken)).network.listen(ANY_PORT);
+            assertThat(outcome(client.call(stranger, echo))).isEqualTo(Kind.UNKNOWN);
+        }
+    }
+
+    @Test
     void aClientWritesOnlyWithTheRightAndUntilItsTokenIsRevoked() {
         server.loop.execute(() ->
                 server.network.admitOnly(token -> new Principal(token, List.of(Principal.Right.labelled(token)))));

@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.runtime.Failure;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -137,9 +138,19 @@ public final class Host {
         return Done.DONE;
     }
 
+    /** One that comes here has the address of a writer that has moved, which says nothing about its token. */
+    private Done turnClientsAway() {
+        sockets.admitOnly(token -> {
+            throw Failure.retryable(node.config().name() + " is no writer");
+        });
+        return Done.DONE;
+    }
+
     void listen() {
         if (node.config().role() == Role.WRITER) {
             build(this::followTokens);
+        } else {
+            build(this::turnClientsAway);
         }
         sockets.listen(node.config().listenAddress());
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,6 +100,24 @@ class TlsTest {
             }
         }
         assertEchoes(NODE.over(tls), server);
+    }
+
+    @Test
+    void toAClientAWrongCertificateIsOneNodeThatIsDown() throws IOException {
+        for (Tls wrong : List.of(node(theirs, "127.0.0.1"), node(ours, "elsewhere.example"), Tls.OFF)) {
+            assertThatThrownBy(() -> assertEchoes(Credentials.client("token").over(Tls.client(trust)), listen(wrong)))
+                    .satisfies(error -> assertThat(Failure.of(error).isTransient()).isTrue());
+        }
+    }
+
+    @Test
+    void theHttpClientGoesOnFromAWrongCertificateToTheNextNode() throws IOException {
+        List<URI> urls = List.of(serveHttp(node(ours, "elsewhere.example")), serveHttp(node(ours, "127.0.0.1")));
+        for (List<URI> order : List.of(urls, urls.reversed())) {
+            try (HttpApi api = new HttpApi(order, "token", trust)) {
+                assertThat(HttpApi.await(api.call("POST", "/once", "{}")).has("status")).isTrue();
+            }
+        }
     }
 
     @Test
