@@ -1,6 +1,5 @@
 package dev.shardlog.host;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Failure;
@@ -9,6 +8,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens a connection. Between nodes, each end proves that it holds the secret without sending it, by an HMAC over the

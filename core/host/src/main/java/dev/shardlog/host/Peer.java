@@ -221,7 +221,8 @@ final class Peer {
                 warned = true;
                 LOG.warn("cannot talk to {}: {}", address, why.getMessage());
             }
-            // A client's wrong token is final. A stranger at a peer's address, or a certificate that has ended, comes to light
+            // A client's wrong token is final. A stranger at a peer's address, or a certificate that has ended, comes
+            // to light
             // before the challenge, and is one more way for that peer to be down.
             boolean denied = why.kind() == Failure.Kind.DENIED && !dialer.asNode() && challenge != null;
             fail(

@@ -195,7 +195,7 @@ public final class SimCluster {
                 .toList();
     }
 
-    /** A metadata member that runs and believes that it leads. There must be one. */
+    /** The first metadata member that runs and believes that it leads. There must be one. */
     public String leader() {
         return names(Role.METADATA).stream()
                 .filter(name -> node(name).alive()

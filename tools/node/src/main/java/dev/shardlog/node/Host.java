@@ -1,6 +1,5 @@
 package dev.shardlog.node;
 
-import dev.shardlog.runtime.Failure;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -17,6 +16,7 @@ import dev.shardlog.node.config.ClusterOptions;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;

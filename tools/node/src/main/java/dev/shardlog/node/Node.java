@@ -94,7 +94,7 @@ public final class Node implements AutoCloseable {
 
     /** Starts another loop, with connections of its own. */
     public Host newHost(String name) {
-        EventLoop loop = new EventLoop(config.name() + "-" + name, onFatal);
+        EventLoop loop = new EventLoop(config.name() + "-" + name, config.timings(), onFatal);
         loops.add(loop);
         Host host = new Host(this, loop, decorator, main == null ? null : main.build(main::metadata));
         if (main == null) {

@@ -11,6 +11,7 @@ import dev.shardlog.node.config.Description;
 import dev.shardlog.node.config.NodeConfig;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Timings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,16 @@ class ConfigurationTest {
                 .containsExactly("zone-1", "zone-2", "zone-1");
         assertThatThrownBy(() -> ClusterOptions.DEFAULT.with(Map.of("zones", 0)))
                 .hasMessageContaining("'zones' must be");
+    }
+
+    @Test
+    void theScaleOfTimingsReachesEveryNode() {
+        assertThat(blueprint.nodes()).allMatch(node -> node.timings().equals(Timings.DEFAULT));
+        assertThat(Blueprint.onLoopback(ClusterOptions.DEFAULT.with(Map.of("timing_scale", "2.5")), null)
+                        .nodes())
+                .allMatch(node -> node.timings().heartbeat().toMillis() == 250);
+        assertThatThrownBy(() -> ClusterOptions.DEFAULT.with(Map.of("timing_scale", 0.5)))
+                .hasMessageContaining("'timing_scale' must be from 1 to 10");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.shardlog.node;
 
-import dev.shardlog.runtime.Failure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.io.IOException;
@@ -106,7 +106,8 @@ class TlsTest {
     void toAClientAWrongCertificateIsOneNodeThatIsDown() throws IOException {
         for (Tls wrong : List.of(node(theirs, "127.0.0.1"), node(ours, "elsewhere.example"), Tls.OFF)) {
             assertThatThrownBy(() -> assertEchoes(Credentials.client("token").over(Tls.client(trust)), listen(wrong)))
-                    .satisfies(error -> assertThat(Failure.of(error).isTransient()).isTrue());
+                    .satisfies(
+                            error -> assertThat(Failure.of(error).isTransient()).isTrue());
         }
     }
 
@@ -115,7 +116,8 @@ class TlsTest {
         List<URI> urls = List.of(serveHttp(node(ours, "elsewhere.example")), serveHttp(node(ours, "127.0.0.1")));
         for (List<URI> order : List.of(urls, urls.reversed())) {
             try (HttpApi api = new HttpApi(order, "token", trust)) {
-                assertThat(HttpApi.await(api.call("POST", "/once", "{}")).has("status")).isTrue();
+                assertThat(HttpApi.await(api.call("POST", "/once", "{}")).has("status"))
+                        .isTrue();
             }
         }
     }

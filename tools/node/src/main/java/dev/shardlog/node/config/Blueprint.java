@@ -199,6 +199,7 @@ public final class Blueprint {
                 bucket,
                 store ? addresses(role) : null,
                 store ? options.objectLatency() : null,
+                options.timingScale() == 1 ? null : options.timingScale(),
                 options.allowFaults());
     }
 

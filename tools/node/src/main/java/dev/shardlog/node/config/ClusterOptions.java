@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param backend where every shard's log starts
  * @param retention such as {@code 5s} or {@code 48h}
  * @param objectLatency {@code local} or {@code s3}
+ * @param timingScale what the nodes' timeouts are multiplied by; an older cluster's file lacks it
  * @param reserveMemory whether local nodes take their heaps from the system as they start
  */
 public record ClusterOptions(
@@ -44,6 +45,7 @@ public record ClusterOptions(
         String backend,
         String retention,
         String objectLatency,
+        Double timingScale,
         boolean allowFaults,
         boolean tls,
         boolean reserveMemory) {
@@ -56,7 +58,7 @@ public record ClusterOptions(
     private static final int USUAL_ZONES = 3;
 
     public static final ClusterOptions DEFAULT = new ClusterOptions(
-            16, 9200, 3, 1, 2, 3, 1, 3, 2, AUTO, AUTO, USUAL_ZONES, BROKERS, "48h", "local", false, false, false);
+            16, 9200, 3, 1, 2, 3, 1, 3, 2, AUTO, AUTO, USUAL_ZONES, BROKERS, "48h", "local", 1.0, false, false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);
@@ -77,6 +79,8 @@ public record ClusterOptions(
         check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
         period("retention", retention);
         Impose.named(objectLatency);
+        timingScale = Objects.requireNonNullElse(timingScale, 1.0);
+        NodeConfig.checkTimingScale(timingScale);
     }
 
     /** Changes the options that are named, as in {@code object_logs}. An unknown name is an error. */

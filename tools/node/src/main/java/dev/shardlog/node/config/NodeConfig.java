@@ -12,6 +12,7 @@ import dev.shardlog.host.Credentials;
 import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
 import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Timings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -71,6 +72,10 @@ public record NodeConfig(
         @JsonPropertyDescription("The latency that this object store imposes: local (none) or s3.") @Nullable
         String objectLatency,
 
+        @JsonPropertyDescription("Multiplies the timeouts between nodes, for a slow network: 1 to 10, alike on all.")
+        @Nullable
+        Double timingScale,
+
         @JsonPropertyDescription("Lets holders of the nodes' secret inject faults. For test clusters only.")
         boolean allowFaults) {
     public static final String FILE_NAME = "node.yaml";
@@ -120,6 +125,7 @@ public record NodeConfig(
                 "object_stores",
                 "must list this store, " + name);
         Impose.named(requireNonNullElse(objectLatency, "local"));
+        checkTimingScale(requireNonNullElse(timingScale, 1.0));
     }
 
     public static NodeConfig read(Path file) {
@@ -129,6 +135,14 @@ public record NodeConfig(
     /** What this node proves and asks for. {@code file} is where the configuration was read. */
     public Credentials credentials(Secrets known, Path file) throws IOException {
         return Credentials.node(cluster, known.secret(), known.token()).over(tls == null ? Tls.OFF : tls.load(file));
+    }
+
+    public Timings timings() {
+        return timingScale == null ? Timings.DEFAULT : new Timings(timingScale);
+    }
+
+    static void checkTimingScale(double scale) {
+        check(scale >= 1 && scale <= Timings.MAX_SCALE, "timing_scale", "must be from 1 to 10, not " + scale);
     }
 
     /** Whether an object store obeys an {@link Impose} that is sent to it. */
