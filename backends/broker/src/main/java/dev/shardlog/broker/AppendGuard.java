@@ -18,9 +18,6 @@ import java.util.concurrent.CompletableFuture;
 final class AppendGuard {
     private static final Duration FORGET_EVERY = Duration.ofSeconds(1);
 
-    /** A writer gives up on a broker that lags by this much. So one that still gets appends by then has caught up. */
-    private static final Duration CAUGHT_UP_AFTER = BrokerLink.PATIENCE;
-
     /** A broker that was cut off may get a seal before it hears that it was judged down. */
     private static final Duration HINDSIGHT = Duration.ofSeconds(1);
 
@@ -61,7 +58,10 @@ final class AppendGuard {
         }
         if (!state.sealed) {
             state.lastAppend = answered;
-            state.keptUp = !state.hasLapsed || loop.hasElapsed(state.lapsedNs, CAUGHT_UP_AFTER);
+            // A writer gives up on a broker that lags for this long. So one that still gets appends by then has caught
+            // up.
+            state.keptUp = !state.hasLapsed
+                    || loop.hasElapsed(state.lapsedNs, loop.timings().brokerLag());
         }
         return !state.sealed;
     }

@@ -4,13 +4,13 @@ import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Timings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,22 +18,25 @@ import org.jspecify.annotations.Nullable;
  * order, so a segment's tail on this broker has no holes below it. A link that falls too far behind is cut for good.
  */
 final class BrokerLink {
-    /** How long an answer may take before its parcel is suspected of being lost. */
-    private static final Duration OVERDUE_AFTER = Duration.ofSeconds(1);
 
     private static final Duration WATCH_EVERY = Duration.ofMillis(100);
     private static final Duration RESEND_AFTER = Duration.ofMillis(50);
 
-    /** How long a parcel is resent once the other brokers have confirmed it, and while they have not. */
-    static final Duration PATIENCE = Duration.ofSeconds(3);
-
-    private static final Duration PATIENCE_WHEN_AWAITED = Duration.ofSeconds(10);
     private static final int WINDOW_BYTES = 16 << 20;
     private static final int BACKLOG_FACTOR_WHEN_AWAITED = 4;
+
+    /** Hears of a link's troubles. */
+    interface Listener {
+        /** Writes of that time still wait for this broker, which has fallen silent. */
+        void silent(long sinceNs);
+
+        void cut(Failure cause);
+    }
 
     private static final class Delivery {
         final AppendPayload parcel;
         final long queuedNs;
+        final long queuedAwakeNs;
         /** The number of its latest sending on this link; 0 before the first. */
         long sending;
 
@@ -41,9 +44,10 @@ final class BrokerLink {
         long confirmedNs;
         AppendBlocks.@Nullable Synced answer;
 
-        Delivery(AppendPayload parcel, long queuedNs) {
+        Delivery(AppendPayload parcel, Loop loop) {
             this.parcel = parcel;
-            this.queuedNs = queuedNs;
+            this.queuedNs = loop.nowNs();
+            this.queuedAwakeNs = loop.awakeNs();
         }
 
         int bytes() {
@@ -54,7 +58,8 @@ final class BrokerLink {
     private final BrokerPeers peers;
     private final Holder holder;
     private final long maxBacklogBytes;
-    private final Consumer<Failure> onCut;
+    private final Listener listener;
+    private final Timings timings;
     private final Set<QuorumAppender> appenders = new LinkedHashSet<>();
     private final Deque<Delivery> uncounted = new ArrayDeque<>();
     private final Deque<Delivery> unsent = new ArrayDeque<>();
@@ -67,16 +72,18 @@ final class BrokerLink {
     private long sendings;
     private long newestAnswered;
     private long answeredNs = Long.MIN_VALUE;
+    private long answeredAwakeNs = Long.MIN_VALUE;
     private long quietSinceNs;
     private boolean watching;
     private String lastTrouble = "it is slow";
     private boolean cut;
 
-    BrokerLink(BrokerPeers peers, Holder holder, long maxBacklogBytes, Consumer<Failure> onCut) {
+    BrokerLink(BrokerPeers peers, Holder holder, long maxBacklogBytes, Listener listener) {
         this.peers = peers;
         this.holder = holder;
         this.maxBacklogBytes = maxBacklogBytes;
-        this.onCut = onCut;
+        this.listener = listener;
+        this.timings = peers.loop().timings();
         this.quietSinceNs = peers.loop().nowNs();
     }
 
@@ -94,7 +101,7 @@ final class BrokerLink {
 
     void offer(AppendPayload parcel) {
         if (!cut) {
-            Delivery delivery = new Delivery(parcel, peers.loop().nowNs());
+            Delivery delivery = new Delivery(parcel, peers.loop());
             uncounted.add(delivery);
             awaited.add(delivery);
             unsent.add(delivery);
@@ -112,9 +119,20 @@ final class BrokerLink {
             peers.loop().schedule(WATCH_EVERY, () -> {
                 watching = false;
                 checkBacklog();
+                checkSilence();
                 resendWhatIsLost(overtakenBelow);
                 keepWatching();
             });
+        }
+    }
+
+    /** A broker that only lags the other two costs nothing, so it has more time. */
+    private void checkSilence() {
+        Delivery oldest = awaited.peek();
+        if (oldest != null && !oldest.parcel.marks().isEmpty()) {
+            if (peers.loop().hasBeenAwake(Math.max(oldest.queuedAwakeNs, answeredAwakeNs), timings.brokerSilence())) {
+                listener.silent(oldest.queuedNs);
+            }
         }
     }
 
@@ -127,8 +145,8 @@ final class BrokerLink {
         for (Delivery delivery : uncounted) {
             if (delivery.sending > 0
                     && delivery.answer == null
-                    && loop.hasElapsed(delivery.sentNs, OVERDUE_AFTER)
-                    && (delivery.sending < overtakenBelow || loop.hasElapsed(quietSinceNs, OVERDUE_AFTER))) {
+                    && loop.hasElapsed(delivery.sentNs, timings.brokerAppend())
+                    && (delivery.sending < overtakenBelow || loop.hasElapsed(quietSinceNs, timings.brokerAppend()))) {
                 quietSinceNs = loop.nowNs();
                 send(delivery);
             }
@@ -145,9 +163,9 @@ final class BrokerLink {
         Delivery oldest = uncounted.peek();
         if (oldest != null
                 && (lagBytes > maxBacklogBytes
-                        || (!oldest.equals(awaited.peek()) && loop.hasElapsed(oldest.confirmedNs, PATIENCE))
+                        || (!oldest.equals(awaited.peek()) && loop.hasElapsed(oldest.confirmedNs, timings.brokerLag()))
                         || backlogBytes > BACKLOG_FACTOR_WHEN_AWAITED * maxBacklogBytes
-                        || loop.hasElapsed(oldest.queuedNs, PATIENCE_WHEN_AWAITED))) {
+                        || loop.hasElapsed(oldest.queuedNs, timings.brokerPatience()))) {
             cut(Failure.retryable(holder.name() + " fell behind: " + lastTrouble));
         }
     }
@@ -167,7 +185,7 @@ final class BrokerLink {
                 new AppendBlocks(holder.incarnation(), delivery.parcel.blocks(), delivery.parcel.closed());
         peers.loop()
                 .when(
-                        peers.call(holder.name(), request, PATIENCE_WHEN_AWAITED),
+                        peers.call(holder.name(), request, timings.brokerPatience()),
                         answer -> answered(delivery, sending, answer),
                         failure -> failed(delivery, sending, failure));
     }
@@ -188,6 +206,7 @@ final class BrokerLink {
     private void answered(Delivery delivery, long sending, AppendBlocks.Synced answer) {
         newestAnswered = Math.max(newestAnswered, sending);
         answeredNs = peers.loop().nowNs();
+        answeredAwakeNs = peers.loop().awakeNs();
         quietSinceNs = answeredNs;
         if (delivery.answer != null) {
             return;
@@ -222,7 +241,7 @@ final class BrokerLink {
             uncounted.clear();
             awaited.clear();
             unsent.clear();
-            onCut.accept(cause);
+            listener.cut(cause);
             List.copyOf(appenders).forEach(appender -> appender.lose(this, cause));
         }
     }

@@ -42,6 +42,6 @@ record BrokerLoglet(BrokerPeers peers, Outbox outbox, SegmentId segment, Placeme
         require(offset >= 0 && offset < limit, "a read starts below its limit");
         return peers.registry().fate(segment) instanceof Fate.Dead
                 ? failedFuture(CopyReader.gone(segment))
-                : CopyReader.read(peers, placement.holders(), new ReadBlocks(segment, offset, limit, maxBytes));
+                : peers.read(placement.holders(), new ReadBlocks(segment, offset, limit, maxBytes));
     }
 }

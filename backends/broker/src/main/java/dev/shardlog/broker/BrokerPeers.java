@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.Registry;
@@ -16,8 +17,30 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Reaches brokers by name, whichever run of them is alive. */
-record BrokerPeers(Loop loop, Network network, Registry registry) {
-    private static final Duration HOLDING_TIMEOUT = Duration.ofSeconds(2);
+final class BrokerPeers {
+    private final Loop loop;
+    private final Network network;
+    private final Registry registry;
+    private final CopyReader copies;
+
+    BrokerPeers(Loop loop, Network network, Registry registry) {
+        this.loop = loop;
+        this.network = network;
+        this.registry = registry;
+        this.copies = new CopyReader(this);
+    }
+
+    Loop loop() {
+        return loop;
+    }
+
+    Registry registry() {
+        return registry;
+    }
+
+    CompletableFuture<List<Block>> read(List<Holder> holders, ReadBlocks request) {
+        return copies.read(holders, request);
+    }
 
     @Nullable
     Server find(String name) {
@@ -50,7 +73,7 @@ record BrokerPeers(Loop loop, Network network, Registry registry) {
 
     /** Asks what a broker holds of a segment that has ended. An open one would be sealed. */
     CompletableFuture<SealSegment.Holding> holding(String name, SegmentId ended) {
-        return call(name, new SealSegment(ended), HOLDING_TIMEOUT);
+        return call(name, new SealSegment(ended), loop.timings().brokerCall());
     }
 
     <R> CompletableFuture<R> call(String name, Request<R> request, Duration timeout) {

@@ -7,43 +7,64 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.Registry.Server;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Hedge;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PeerHealth;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** One read of a segment. It asks the likeliest broker, and the next as well if that one fails or is slow. */
+/** Reads segments from any of their brokers. It asks the likeliest, and the next as well if that one fails or is slow. */
 final class CopyReader {
-    private static final Duration ASK_NEXT_AFTER = Duration.ofMillis(300);
-    private static final Duration ASK_NEXT_AFTER_BULK = Duration.ofMillis(1500);
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final int REQUESTS_PER_HEDGE = 10;
+    private static final int FAILURES = 3;
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(1);
+    private static final Duration LONGEST_PROBATION = Duration.ofSeconds(8);
 
     private final BrokerPeers peers;
-    private final ReadBlocks request;
-    private final boolean bulk;
-    private final Deque<Holder> unasked;
-    private final List<String> excuses = new ArrayList<>();
-    private final CompletableFuture<List<Block>> result = new CompletableFuture<>();
-    private int asking;
+    private final Hedge<String> small;
+    private final Hedge<String> bulk;
 
-    private CopyReader(BrokerPeers peers, List<Holder> holders, ReadBlocks request) {
+    CopyReader(BrokerPeers peers) {
         this.peers = peers;
-        this.request = request;
-        this.bulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES;
-        Comparator<Holder> order = Comparator.comparingInt(this::doubt);
-        this.unasked = new ArrayDeque<>(holders.stream()
-                .sorted(bulk ? order.thenComparing(sameForAllShards(holders)) : order)
-                .toList());
+        Loop loop = peers.loop();
+        Duration most = loop.timings().brokerHedge();
+        PeerHealth<String> health =
+                new PeerHealth<>(loop, new PeerHealth.Policy(most, FAILURES, most, FIRST_PROBATION, LONGEST_PROBATION));
+        // A small read is a takeover's, so writes wait for it. A bulk read that is repeated takes a second disk from
+        // appends.
+        this.small = new Hedge<>(loop, new Hedge.Policy(most.dividedBy(3), most, 1, most, most), health);
+        Duration bulkDelay = most.multipliedBy(5);
+        this.bulk = new Hedge<>(loop, new Hedge.Policy(bulkDelay, bulkDelay, REQUESTS_PER_HEDGE, most, most), health);
     }
 
-    static CompletableFuture<List<Block>> read(BrokerPeers peers, List<Holder> holders, ReadBlocks request) {
-        CopyReader reader = new CopyReader(peers, holders, request);
-        reader.askNext();
-        return reader.result;
+    CompletableFuture<List<Block>> read(List<Holder> holders, ReadBlocks request) {
+        boolean isBulk = request.maxBytes() > BlockStore.SMALL_READ_BYTES;
+        Comparator<Holder> order = Comparator.comparingInt(this::doubt);
+        List<String> names = holders.stream()
+                .sorted(isBulk ? order.thenComparing(sameForAllShards(holders)) : order)
+                .map(Holder::name)
+                .toList();
+        return (isBulk ? bulk : small)
+                .once(names, (name, again) -> ask(name, request))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.kind() == Failure.Kind.GONE
+                            ? failure
+                            : Failure.unknown("no broker gave offset " + request.offset() + " of segment "
+                                    + request.segment() + ": " + failure.getMessage());
+                });
+    }
+
+    /** Only a segment that is gone ends the search. */
+    private CompletableFuture<List<Block>> ask(String name, ReadBlocks request) {
+        return peers.call(name, request, peers.loop().timings().brokerRead())
+                .thenApply(answer -> Block.split(answer.blocks()))
+                .exceptionally(error -> {
+                    Failure failure = Failure.of(error);
+                    throw failure.kind() == Failure.Kind.GONE ? failure : Failure.unknown(failure.getMessage());
+                });
     }
 
     static Failure gone(SegmentId segment) {
@@ -64,37 +85,5 @@ final class CopyReader {
         return server == null || server.liveness() != Liveness.UP
                 ? 2
                 : server.holder().equals(holder) ? 0 : 1;
-    }
-
-    private void askNext() {
-        if (result.isDone()) {
-            return;
-        }
-        Holder holder = unasked.poll();
-        if (holder == null) {
-            if (asking == 0) {
-                result.completeExceptionally(Failure.unknown("no broker gave offset " + request.offset()
-                        + " of segment " + request.segment() + ": " + String.join("; ", excuses)));
-            }
-            return;
-        }
-        asking++;
-        Loop.Timer slow = peers.loop().schedule(bulk ? ASK_NEXT_AFTER_BULK : ASK_NEXT_AFTER, this::askNext);
-        peers.loop()
-                .when(
-                        peers.call(holder.name(), request, TIMEOUT).thenApply(answer -> Block.split(answer.blocks())),
-                        blocks -> {
-                            slow.cancel();
-                            result.complete(blocks);
-                        },
-                        failure -> {
-                            slow.cancel();
-                            asking--;
-                            excuses.add(holder.name() + ": " + failure.getMessage());
-                            if (failure.kind() == Failure.Kind.GONE) {
-                                result.completeExceptionally(failure);
-                            }
-                            askNext();
-                        });
     }
 }

@@ -12,9 +12,6 @@ import java.time.Duration;
 final class Lapses {
     private static final Duration TICK = Duration.ofMillis(100);
 
-    /** As long as the silence after which the metadata judges a node down. */
-    private static final Duration PAUSE = Duration.ofMillis(700);
-
     private final Loop loop;
     private final Runnable onLapse;
     private long awakeNs;
@@ -36,7 +33,7 @@ final class Lapses {
 
     /** A request that was queued during a pause may come before the next tick. */
     void checkForPause() {
-        if (loop.hasElapsed(awakeNs, PAUSE)) {
+        if (loop.hasElapsed(awakeNs, loop.timings().nodeSilence())) {
             onLapse.run();
             // The appends that were queued may be the first of their segments.
             loop.schedule(TICK, onLapse);

@@ -4,6 +4,7 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,9 +44,22 @@ final class Outbox {
     }
 
     private BrokerLink link(Holder holder) {
-        return new BrokerLink(peers, holder, maxBacklogBytes, cause -> {
-            links.remove(holder);
-            suspects.add(holder, cause);
+        return new BrokerLink(peers, holder, maxBacklogBytes, new BrokerLink.Listener() {
+            @Override
+            public void silent(long sinceNs) {
+                // When none answers, the fault is this node's or the whole backend's, and other brokers are no better.
+                if (links.values().stream()
+                        .filter(link -> link.answeredNs() > sinceNs)
+                        .anyMatch(link -> !link.equals(links.get(holder)))) {
+                    suspects.add(holder, Failure.unknown("writes wait for it"));
+                }
+            }
+
+            @Override
+            public void cut(Failure cause) {
+                links.remove(holder);
+                suspects.add(holder, cause);
+            }
         });
     }
 

@@ -139,7 +139,7 @@ final class Refill {
                 .filter(holder -> !holder.name().equals(self))
                 .toList();
         Ranges.Span hole = anyOf(missing);
-        return CopyReader.read(peers, others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
+        return peers.read(others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
                 .exceptionallyCompose(error -> segment.fate() instanceof Fate.Ended
                         ? readWhatIsLeft(segment, Failure.of(error))
                         : failedFuture(error))
@@ -172,10 +172,8 @@ final class Refill {
                 throw first;
             }
             Ranges.Span span = anyOf(offered);
-            return CopyReader.read(
-                    peers,
-                    census.holdersOf(span.from()),
-                    new ReadBlocks(segment.id(), span.from(), span.to(), READ_BYTES));
+            return peers.read(
+                    census.holdersOf(span.from()), new ReadBlocks(segment.id(), span.from(), span.to(), READ_BYTES));
         });
     }
 

@@ -7,7 +7,6 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives a second copy to every block below a tail that the evidence shows on only one broker. */
 final class TailRepair {
-    private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int STEP_BYTES = 1 << 20;
 
     /** A lossy network leaves many small holes, and one lost message must not hold up the filling of all the others. */
@@ -57,7 +55,7 @@ final class TailRepair {
         }
         peers.loop()
                 .when(
-                        CopyReader.read(peers, List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))
+                        peers.read(List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))
                                 .thenCompose(blocks -> storeElsewhere(source, blocks)
                                         .thenApply(done -> blocks.getLast().nextOffset())),
                         next -> step(source, next, to, copied),
@@ -86,13 +84,20 @@ final class TailRepair {
         List<String> excuses = new ArrayList<>();
         CompletableFuture<Done> stored = new CompletableFuture<>();
         for (Holder target : targets) {
-            peers.loop().when(peers.call(target.name(), request, TIMEOUT), stored::complete, failure -> {
-                excuses.add(target.name() + " (" + failure.getMessage() + ")");
-                if (excuses.size() == targets.size()) {
-                    stored.completeExceptionally(Failure.unknown(
-                            "segment " + segment + " waits for a second copy on " + String.join(" or ", excuses)));
-                }
-            });
+            peers.loop()
+                    .when(
+                            peers.call(
+                                    target.name(),
+                                    request,
+                                    peers.loop().timings().brokerCall()),
+                            stored::complete,
+                            failure -> {
+                                excuses.add(target.name() + " (" + failure.getMessage() + ")");
+                                if (excuses.size() == targets.size()) {
+                                    stored.completeExceptionally(Failure.unknown("segment " + segment
+                                            + " waits for a second copy on " + String.join(" or ", excuses)));
+                                }
+                            });
         }
         return stored;
     }

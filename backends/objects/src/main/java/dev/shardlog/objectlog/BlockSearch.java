@@ -65,7 +65,7 @@ final class BlockSearch {
         if (steps.isEmpty() || (firstFailure != null && firstFailure.kind() == Failure.Kind.OVERLOADED)) {
             return none();
         }
-        if (context.loop().hasElapsed(startNs, ObjectBackend.STORE_TIMEOUT)) {
+        if (context.loop().hasElapsed(startNs, context.loop().timings().storeRead())) {
             return completedFuture(note(Failure.unknown("the object store is too slow to read " + read.segment())));
         }
         return steps.getFirst()

@@ -4,7 +4,6 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Fences {
     private static final byte[] CONTENTS = {'S', 'L', 'F', 'N', 0, 0, 0, 1};
-    private static final Duration REGISTRY_PATIENCE = Duration.ofMillis(20);
 
     private final Loop loop;
     private final Bucket bucket;
@@ -43,7 +41,7 @@ final class Fences {
                 bucket.get(Keys.fence(incarnation)),
                 fence -> answer.complete(fence.isPresent()),
                 failure -> loop.when(
-                        loop.within(REGISTRY_PATIENCE, "the fence check", fromRegistry),
+                        loop.within(loop.timings().fenceCheck(), "the fence check", fromRegistry),
                         answer::complete,
                         answer::completeExceptionally));
         boolean asksBoth = !registryIsPrompt;
@@ -52,7 +50,7 @@ final class Fences {
         }
         loop.when(fromRegistry, answer::complete, failure -> {});
         loop.when(
-                loop.within(REGISTRY_PATIENCE, "the fence check", fromRegistry),
+                loop.within(loop.timings().fenceCheck(), "the fence check", fromRegistry),
                 fenced -> registryIsPrompt = true,
                 failure -> {
                     registryIsPrompt = false;

@@ -44,7 +44,7 @@ final class Fetcher {
     private final ServiceContext context;
     private final BucketQueue store;
     private final BucketQueue urgent;
-    private final RecentRuns recentRuns = new RecentRuns();
+    private final RecentRuns recentRuns;
     private final ObjectCache recent;
     private final ObjectCache old;
     private final Map<String, CompletableFuture<Optional<byte[]>>> loading = new HashMap<>();
@@ -55,8 +55,10 @@ final class Fetcher {
     Fetcher(ServiceContext context, BucketQueue store) {
         this.loop = context.loop();
         this.context = context;
+        this.recentRuns = new RecentRuns(context.tuning().windowBytes() * 9 / 4);
         this.store = store;
-        this.urgent = new BucketQueue(loop, context.bucket(), URGENT_WIDTH, ObjectBackend.STORE_TIMEOUT);
+        this.urgent = new BucketQueue(
+                loop, context.bucket(), URGENT_WIDTH, loop.timings().storeRead());
         this.maxLoadingBytes = context.tuning().shareBytes();
         this.recent = new ObjectCache(loop, context.tuning().shareBytes());
         this.old = new ObjectCache(loop, context.tuning().shareBytes());
@@ -97,9 +99,9 @@ final class Fetcher {
     /** Of a shared object or a window. Empty if the object is gone. */
     CompletableFuture<Optional<List<Block>>> fetchShared(ReadUploads read, Extent extent) {
         StoredObject object = extent.object();
-        Optional<List<Block>> inMemory = object.isWindow() ? Optional.empty() : recentRuns.get(read.segment(), extent);
+        Optional<byte[]> inMemory = recentRuns.get(read.segment(), extent);
         if (inMemory.isPresent()) {
-            return completedFuture(inMemory);
+            return context.copy(extent.bytes(), () -> inMemory.map(bytes -> blocks(read.segment(), extent, bytes, 0)));
         }
         CompletableFuture<Optional<byte[]>> whole = held(object.key);
         if (whole == null) {

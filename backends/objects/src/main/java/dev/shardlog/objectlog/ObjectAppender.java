@@ -55,7 +55,12 @@ final class ObjectAppender implements Loglet.Appender {
 
     @Override
     public boolean isFailing() {
-        return !link.isWell();
+        return !link.works();
+    }
+
+    @Override
+    public boolean isQueued() {
+        return link.isPushedBack();
     }
 
     @Override
@@ -65,10 +70,6 @@ final class ObjectAppender implements Loglet.Appender {
 
     void markFull() {
         full = true;
-    }
-
-    boolean isWaiting() {
-        return !sent.isEmpty() || !unsent.isEmpty();
     }
 
     /** Counts the times that sending has started again. */

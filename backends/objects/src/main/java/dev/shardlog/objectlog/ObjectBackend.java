@@ -23,15 +23,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
 public final class ObjectBackend implements Backend {
-    static final Duration STORE_TIMEOUT = Duration.ofSeconds(8);
+
     private static final int SERVICES_TRIED = 3;
 
     private final Loop loop;
     private final Network network;
     private final Registry registry;
+    private final ServiceHealth health;
     private final Map<Placement.Holder, ServiceLink> links = new LinkedHashMap<>();
 
     /** When this node last sealed each segment, oldest first. Its reads of one soon after are those of a takeover. */
@@ -41,7 +43,13 @@ public final class ObjectBackend implements Backend {
         this.loop = loop;
         this.network = network;
         this.registry = registry;
-        loop.every(Reachability.TICK, this::tick);
+        this.health = new ServiceHealth(loop, network, registry, silent -> {
+            ServiceLink link = links.get(silent);
+            if (link != null) {
+                loop.execute(link::abortCalls);
+            }
+        });
+        loop.every(loop.timings().serviceProbe(), this::tick);
     }
 
     /** Shards are dealt round the services. Only those of a service that cannot take them are dealt again. */
@@ -54,11 +62,14 @@ public final class ObjectBackend implements Backend {
         Registry.Server chosen = all.get(shard % all.size());
         if (!qualifies(chosen, ServiceLink::isWell)) {
             // When every service is stalled the store is at fault, and moving would not help.
-            Predicate<ServiceLink> test = all.stream().anyMatch(server -> qualifies(server, ServiceLink::isWell))
-                    ? ServiceLink::isWell
-                    : ServiceLink::isUsable;
-            List<Registry.Server> fit =
-                    all.stream().filter(server -> qualifies(server, test)).toList();
+            List<Registry.Server> fit = Stream.<Predicate<ServiceLink>>of(
+                            ServiceLink::isWell, ServiceLink::works, ServiceLink::answers)
+                    .map(test -> all.stream()
+                            .filter(server -> qualifies(server, test))
+                            .toList())
+                    .filter(servers -> !servers.isEmpty())
+                    .findFirst()
+                    .orElse(List.of());
             if (fit.isEmpty()) {
                 return Optional.empty();
             }
@@ -79,17 +90,21 @@ public final class ObjectBackend implements Backend {
     }
 
     private ServiceLink link(Placement.Holder holder) {
-        ServiceLink link = links.computeIfAbsent(holder, key -> new ServiceLink(loop, network, key));
+        ServiceLink link = links.computeIfAbsent(holder, key -> new ServiceLink(loop, network, health, key));
         link.follow(registry.servers());
         return link;
     }
 
     private void tick() {
-        for (ServiceLink link : List.copyOf(links.values())) {
+        new LinkedHashMap<>(links).forEach((holder, link) -> {
             link.follow(registry.servers());
-            link.tick();
-        }
-        links.values().removeIf(ServiceLink::isSpent);
+            if (link.isSpent()) {
+                links.remove(holder);
+                health.forget(holder);
+            } else {
+                link.tick();
+            }
+        });
         while (!sealed.isEmpty() && loop.hasElapsed(sealed.firstEntry().getValue(), Loglet.SEAL_TIMEOUT)) {
             sealed.pollFirstEntry();
         }
@@ -113,7 +128,7 @@ public final class ObjectBackend implements Backend {
         public CompletableFuture<Long> findTail() {
             sealed.putLast(segment, loop.nowNs());
             SealUploads request = new SealUploads(holder.incarnation(), segment);
-            return ask(request, ServiceLink::isUsable, SEAL_TIMEOUT, SERVICES_TRIED)
+            return ask(request, ServiceLink::answers, SEAL_TIMEOUT, SERVICES_TRIED)
                     .thenApply(tail -> {
                         if (tail.equals(Tail.DEAD)) {
                             throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
@@ -126,7 +141,7 @@ public final class ObjectBackend implements Backend {
         public CompletableFuture<List<Block>> read(long offset, long limit, int maxBytes) {
             ReadUploads request = new ReadUploads(
                     holder.incarnation(), segment, offset, limit, maxBytes, sealed.containsKey(segment));
-            return ask(request, ServiceLink::isWell, STORE_TIMEOUT, SERVICES_TRIED)
+            return ask(request, ServiceLink::works, loop.timings().storeRead(), SERVICES_TRIED)
                     .thenApply(answer -> Block.split(answer.joined()));
         }
 
@@ -141,7 +156,9 @@ public final class ObjectBackend implements Backend {
                     .filter(each -> qualifies(each, fit))
                     .findFirst()
                     .orElse(line.getFirst());
-            Duration timeout = server.holder().equals(holder) ? holderTimeout : STORE_TIMEOUT;
+            Duration timeout = server.holder().equals(holder)
+                    ? holderTimeout
+                    : loop.timings().storeRead();
             return link(server.holder())
                     .call(server.address(), request, timeout)
                     .exceptionallyCompose(error -> {

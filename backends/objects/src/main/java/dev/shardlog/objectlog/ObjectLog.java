@@ -20,6 +20,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,14 +45,16 @@ public final class ObjectLog {
     /** Reads have their own lane, so that they leave connections for uploads. */
     private static final int PARALLEL_READS = 128;
 
-    private static final Duration HOLDER_PATIENCE = Duration.ofMillis(500);
-
     private final ServiceContext context;
     private final Network network;
     private final Fences fences;
     private final BucketScans surveys;
     private final Fetcher fetcher;
     private final LostObjects losses;
+
+    /** The seals that wait for their holders. */
+    private final Map<Consumer<Failure>, Registry.Server> passedOn = new LinkedHashMap<>();
+
     private UploadIntake intake;
 
     /** The bucket must be this backend's alone. */
@@ -61,7 +64,8 @@ public final class ObjectLog {
         this.network = network;
         fences = new Fences(loop, bucket, registry);
         surveys = new BucketScans(context, fences);
-        BucketQueue reads = new BucketQueue(loop, bucket, PARALLEL_READS, ObjectBackend.STORE_TIMEOUT.dividedBy(2));
+        BucketQueue reads = new BucketQueue(
+                loop, bucket, PARALLEL_READS, loop.timings().storeRead().dividedBy(2));
         fetcher = new Fetcher(context, reads);
         losses = new LostObjects(context);
         intake = newIntake();
@@ -73,6 +77,7 @@ public final class ObjectLog {
         Cleaner cleaner = new Cleaner(context, surveys, fetcher);
         cleaner.start();
         new Standby(context, surveys).start();
+        registry.onChange(this::giveUpOnHoldersThatAreDown);
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
@@ -149,9 +154,32 @@ public final class ObjectLog {
                 .filter(server -> server.incarnation() == request.incarnation() && RecoveryOwners.isUp(server))
                 .filter(server -> !server.name().equals(context.presence().name()))
                 .findFirst()
-                .map(holder -> network.call(holder.address(), request, HOLDER_PATIENCE)
-                        .exceptionallyCompose(silence -> sealByFence(request)))
+                .map(holder -> passOn(request, holder).exceptionallyCompose(silence -> sealByFence(request)))
                 .orElseGet(() -> sealByFence(request));
+    }
+
+    private CompletableFuture<Tail> passOn(SealUploads request, Registry.Server holder) {
+        CompletableFuture<Tail> answer = new CompletableFuture<>();
+        Consumer<Failure> giveUp = answer::completeExceptionally;
+        passedOn.put(giveUp, holder);
+        context.loop()
+                .when(
+                        network.call(
+                                holder.address(),
+                                request,
+                                context.loop().timings().holderPatience()),
+                        answer::complete,
+                        giveUp);
+        return answer.whenComplete((tail, error) -> passedOn.remove(giveUp));
+    }
+
+    private void giveUpOnHoldersThatAreDown() {
+        new LinkedHashMap<>(passedOn).forEach((giveUp, holder) -> {
+            if (context.registry().servers().stream()
+                    .noneMatch(server -> server.incarnation() == holder.incarnation() && RecoveryOwners.isUp(server))) {
+                giveUp.accept(Failure.unknown(holder.name() + " is down"));
+            }
+        });
     }
 
     private CompletableFuture<Tail> sealByFence(SealUploads request) {

@@ -5,7 +5,6 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry;
 import dev.shardlog.loglet.SegmentId;
-import dev.shardlog.objectlog.ServiceMessages.ProbeUploader;
 import dev.shardlog.objectlog.ServiceMessages.Progress;
 import dev.shardlog.objectlog.ServiceMessages.UploadBlocks;
 import dev.shardlog.runtime.Address;
@@ -27,12 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** This node's traffic with one incarnation of one service. */
 final class ServiceLink {
     private static final Duration FLUSH_GAP = Duration.ofMillis(2);
-    private static final Duration APPEND_TIMEOUT = UploadIntake.PATIENCE.plusSeconds(1);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    /** For how long after a refusal the link's blocks count as queued. */
+    private static final Duration PUSHED_BACK_FOR = Duration.ofSeconds(1);
+
     private static final int MESSAGE_BYTES = 1 << 20;
     private static final long MAX_IN_FLIGHT_BYTES = 128 << 20;
-    private static final long MIN_WINDOW_BYTES = 4L * MESSAGE_BYTES;
-    private static final int WINDOW_GROWTH_DIVISOR = 6;
+
     private static final int MIN_BACKOFF_MS = 10;
     private static final int MAX_BACKOFF_MS = 320;
 
@@ -42,7 +42,8 @@ final class ServiceLink {
     private final Loop loop;
     private final Network network;
     private final Placement.Holder holder;
-    private final Reachability reachability = new Reachability();
+    private final ServiceHealth health;
+    private final long sender;
     private final Set<ObjectAppender> appenders = new LinkedHashSet<>();
     private final LinkedHashSet<ObjectAppender> ready = new LinkedHashSet<>();
     private final Set<Consumer<Failure>> calls = new LinkedHashSet<>();
@@ -51,24 +52,28 @@ final class ServiceLink {
     private Registry.@Nullable Server server;
     private long inFlightBytes;
 
-    /** A refusal wastes every message behind it too, so the link then sends less, and slowly more again. */
+    /** How much may be unanswered, by the service's last word. One message always may. */
     private long windowBytes = MAX_IN_FLIGHT_BYTES;
 
     private long progressNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
+    private long refusedAtNs;
     private boolean backingOff;
     private boolean over;
 
-    ServiceLink(Loop loop, Network network, Placement.Holder holder) {
+    ServiceLink(Loop loop, Network network, ServiceHealth health, Placement.Holder holder) {
+        this.health = health;
+        this.sender = loop.random().nextLong();
+        this.refusedAtNs = loop.nowNs() - PUSHED_BACK_FOR.toNanos();
         this.loop = loop;
         this.network = network;
         this.holder = holder;
         this.flushing = new Trigger(loop, FLUSH_GAP, this::flush);
     }
 
-    /** Whether new segments may be placed there. */
-    boolean isUsable() {
-        return !over && !reachability.isSilent();
+    /** Whether the service answers, be it only to say that it cannot reach the store. */
+    boolean answers() {
+        return !over && health.answers(holder);
     }
 
     /** When the service last confirmed a block of any segment. */
@@ -76,8 +81,19 @@ final class ServiceLink {
         return progressNs;
     }
 
+    /** Whether it answers, and can reach the store. */
+    boolean works() {
+        return answers() && !health.isStalled(holder);
+    }
+
+    /** Whether it has worked for long enough to get its shards back. */
     boolean isWell() {
-        return !over && reachability.isWell();
+        return works() && health.trusts(holder);
+    }
+
+    /** Whether the service has more to do than it can take. */
+    boolean isPushedBack() {
+        return inFlightBytes >= windowBytes || !loop.hasElapsed(refusedAtNs, PUSHED_BACK_FOR);
     }
 
     /** Whether nothing uses the link, and nothing that it has learned still matters. */
@@ -128,39 +144,27 @@ final class ServiceLink {
         CompletableFuture<R> result = new CompletableFuture<>();
         Consumer<Failure> abort = result::completeExceptionally;
         calls.add(abort);
-        loop.when(network.call(address, request, timeout), result::complete, failure -> {
-            reachability.doubt();
-            abort.accept(failure);
-        });
+        loop.when(
+                network.call(address, request, timeout),
+                answer -> {
+                    health.answered(holder);
+                    result.complete(answer);
+                },
+                failure -> {
+                    health.doubt(holder);
+                    abort.accept(failure);
+                });
         return result.whenComplete((answer, error) -> calls.remove(abort));
     }
 
     void tick() {
-        boolean busy = !calls.isEmpty() || appenders.stream().anyMatch(ObjectAppender::isWaiting);
-        if (server == null || !(busy || (reachability.needsProbing() && RecoveryOwners.isUp(server)))) {
-            return;
-        }
-        if (reachability.probed()) {
+        health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
+        if (!health.answers(holder)) {
             abortCalls();
         }
-        probe(server.address());
     }
 
-    private void probe(Address address) {
-        long startNs = loop.nowNs();
-        loop.when(network.call(address, new ProbeUploader(), PROBE_TIMEOUT), reachability::heard, failure -> {
-            if (failure.kind() == Failure.Kind.OVERLOADED || loop.hasElapsed(startNs, Reachability.TICK)) {
-                return;
-            }
-            if (reachability.refused()) {
-                abortCalls();
-            } else {
-                probe(address);
-            }
-        });
-    }
-
-    private void abortCalls() {
+    void abortCalls() {
         Failure silence = Failure.unknown(holder.name() + " does not answer");
         List.copyOf(calls).forEach(abort -> abort.accept(silence));
     }
@@ -194,24 +198,25 @@ final class ServiceLink {
         if (!ready.isEmpty()) {
             ready.addLast(ready.getFirst());
         }
-        UploadBlocks request = new UploadBlocks(holder.incarnation(), Block.join(blocks), closed);
+        UploadBlocks request = new UploadBlocks(holder.incarnation(), sender, Block.join(blocks), closed);
         closed = new ArrayList<>();
         int charge = bytes;
         inFlightBytes += charge;
         loop.when(
-                network.call(address, request, APPEND_TIMEOUT, part -> apply(sent, part)),
+                network.call(address, request, loop.timings().serviceCall().plusSeconds(1), part -> apply(sent, part)),
                 progress -> {
                     backoffMs = MIN_BACKOFF_MS;
-                    if (progress.missed().length == 0) {
-                        windowBytes = Math.min(MAX_IN_FLIGHT_BYTES, windowBytes + charge / WINDOW_GROWTH_DIVISOR);
-                    }
                     apply(sent, progress);
+                    windowBytes = Math.clamp(progress.windowBytes(), 1, MAX_IN_FLIGHT_BYTES);
                     finish(sent, charge);
                 },
                 failure -> {
                     over |= failure.kind() == Failure.Kind.SEALED;
                     if (failure.kind() == Failure.Kind.OVERLOADED) {
-                        windowBytes = Math.clamp(inFlightBytes - charge, MIN_WINDOW_BYTES, windowBytes);
+                        windowBytes = Math.clamp(inFlightBytes - charge, 1, windowBytes);
+                        refusedAtNs = loop.nowNs();
+                    } else if (!over) {
+                        health.doubt(holder);
                     }
                     backOff();
                     finish(sent, charge);
@@ -219,7 +224,7 @@ final class ServiceLink {
     }
 
     private void apply(List<Sent> sent, Progress progress) {
-        reachability.heard();
+        health.answered(holder);
         if (progress.durable().length > 0) {
             progressNs = loop.nowNs();
         }

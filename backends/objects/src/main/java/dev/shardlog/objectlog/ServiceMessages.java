@@ -12,11 +12,13 @@ final class ServiceMessages {
     /**
      * Appends. It fails with {@code SEALED} if the incarnation is over.
      *
+     * @param sender tells the nodes that append apart, so that they share the service's room
      * @param blocks joined blocks of any segments, each segment's in order
      * @param closed segments whose appenders have closed
      */
     @WireName("objects.upload-blocks")
-    record UploadBlocks(long incarnation, byte[] blocks, List<SegmentId> closed) implements Request<Progress> {}
+    record UploadBlocks(long incarnation, long sender, byte[] blocks, List<SegmentId> closed)
+            implements Request<Progress> {}
 
     /**
      * What has become of a message's blocks so far, as bit sets over their indexes. A block that the last answer leaves
@@ -24,8 +26,9 @@ final class ServiceMessages {
      *
      * @param missed not taken, because an earlier block of the segment has not arrived
      * @param crowded in a segment that is spread over so many objects that it should end
+     * @param windowBytes how much the sender may have unanswered from now on
      */
-    record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded) {}
+    record Progress(long[] durable, long[] sealed, long[] missed, long[] crowded, long windowBytes) {}
 
     /** Seals a segment. A service that is not that incarnation asks it, and fences it if it is silent. */
     @WireName("objects.seal-uploads")

@@ -22,15 +22,18 @@ final class UploadBatch {
             return blocks.getLast().nextOffset();
         }
 
+        int bytes() {
+            int bytes = 0;
+            for (Block block : blocks) {
+                bytes += block.size();
+            }
+            return bytes;
+        }
+
         /** Notes that the part leaves in an object, and describes it for that object's table. */
         Table.Run send() {
             return new Table.Run(
-                    segment.id(),
-                    offset(),
-                    next(),
-                    segment.confirmed(),
-                    blocks.stream().mapToInt(Block::size).sum(),
-                    segment.send(offset(), next()));
+                    segment.id(), offset(), next(), segment.confirmed(), bytes(), segment.send(offset(), next()));
         }
     }
 

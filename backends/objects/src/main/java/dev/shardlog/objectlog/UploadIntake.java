@@ -12,6 +12,7 @@ import dev.shardlog.runtime.Trigger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation's open segments, and the appends that wait for an answer. */
 final class UploadIntake implements Uploader.Listener {
-    /** How long an append is kept waiting before it is answered with what is known. */
-    static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final int MAX_WAITING_BLOCKS = 1 << 20;
 
@@ -36,12 +35,17 @@ final class UploadIntake implements Uploader.Listener {
 
     private final long incarnation;
     private final long maxRuns;
+    private final long marginBytes;
     private final Loop loop;
     private final Registry registry;
     private final Uploader uploader;
     private final WindowWriter windows;
     private final Runnable onFenced;
     private final Map<SegmentId, UploadingSegment> segments = new LinkedHashMap<>();
+
+    /** The bytes of the waiting appends, for each sender that has any. */
+    private final Map<Long, Long> waitingBytes = new HashMap<>();
+
     private final Trigger answering;
     private List<Waiting> waiting = new ArrayList<>();
     private int waitingBlocks;
@@ -49,11 +53,12 @@ final class UploadIntake implements Uploader.Listener {
     UploadIntake(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Runnable onFenced) {
         this.incarnation = catalog.incarnation();
         this.maxRuns = context.tuning().shareBytes() / BYTES_PER_RUN;
+        this.marginBytes = context.tuning().shareBytes() / 4;
         this.loop = context.loop();
         this.registry = context.registry();
         this.onFenced = onFenced;
         this.uploader = new Uploader(context, catalog, fetcher, fences, this);
-        this.windows = new WindowWriter(context, catalog, fetcher, this::merged);
+        this.windows = new WindowWriter(context, catalog, fetcher.recentRuns(), this::merged);
         this.answering = new Trigger(loop, Duration.ofMillis(1), this::answer);
     }
 
@@ -71,11 +76,12 @@ final class UploadIntake implements Uploader.Listener {
 
     CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
         request.closed().forEach(this::seal);
-        if (uploader.isFull() || waitingBlocks >= MAX_WAITING_BLOCKS) {
+
+        if (uploader.freeBytes() <= 0 || waitingBlocks >= MAX_WAITING_BLOCKS) {
             throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too much waiting for the store");
         }
         List<Block> blocks = Block.split(request.blocks());
-        Waiting append = new Waiting(blocks.size(), earlyParts);
+        Waiting append = new Waiting(request, blocks.size(), earlyParts);
         for (int index = 0; index < blocks.size(); index++) {
             Block block = blocks.get(index);
             UploadingSegment segment = segment(block.segment());
@@ -89,7 +95,9 @@ final class UploadIntake implements Uploader.Listener {
         if (!append.update()) {
             waiting.add(append);
             waitingBlocks += blocks.size();
+            waitingBytes.merge(append.sender, append.bytes, Long::sum);
         }
+        append.tell();
         return append.answer;
     }
 
@@ -104,6 +112,7 @@ final class UploadIntake implements Uploader.Listener {
     /** Forgets the segments that the registry now guards, and answers appends that have waited too long. */
     void tidy() {
         segments.values().removeIf(this::sealIfOver);
+
         uploader.tick();
         windows.closeIfDue();
         answer();
@@ -159,6 +168,15 @@ final class UploadIntake implements Uploader.Listener {
         return over;
     }
 
+    /**
+     * What a sender has here, and its share of what is free. A refusal wastes the messages behind it too, so some room
+     * is kept for those on their way.
+     */
+    private long windowBytesOf(long sender) {
+        return waitingBytes.getOrDefault(sender, 0L)
+                + (uploader.freeBytes() - marginBytes) / Math.max(1, waitingBytes.size());
+    }
+
     private boolean isCrowded(UploadingSegment segment) {
         return (segment.runs() > MIN_RUNS_PER_SEGMENT && (long) segment.runs() * segments.size() > maxRuns)
                 || windows.nextNumber() - segment.firstWindow() > MAX_WINDOW_OBJECTS;
@@ -170,10 +188,13 @@ final class UploadIntake implements Uploader.Listener {
         for (Waiting append : before) {
             if (append.update()) {
                 waitingBlocks -= append.owners.length;
+                waitingBytes.computeIfPresent(
+                        append.sender, (same, bytes) -> bytes == append.bytes ? null : bytes - append.bytes);
             } else {
                 waiting.add(append);
             }
         }
+        before.forEach(Waiting::tell);
     }
 
     /** An append that has not had its last answer. It holds none of the blocks. */
@@ -181,6 +202,8 @@ final class UploadIntake implements Uploader.Listener {
         final CompletableFuture<Progress> answer = new CompletableFuture<>();
         final UploadingSegment[] owners;
         final long[] nextOffsets;
+        final long sender;
+        final long bytes;
         private final Consumer<Progress> earlyParts;
         private final long arrivedNs = loop.nowNs();
         private final BitSet undecided = new BitSet();
@@ -189,33 +212,42 @@ final class UploadIntake implements Uploader.Listener {
         private final BitSet missed = new BitSet();
         private final BitSet crowded = new BitSet();
 
-        Waiting(int blocks, Consumer<Progress> earlyParts) {
+        private boolean hasNews;
+        private boolean isOver;
+
+        Waiting(UploadBlocks request, int blocks, Consumer<Progress> earlyParts) {
+            this.sender = request.sender();
+            this.bytes = request.blocks().length;
             this.owners = new UploadingSegment[blocks];
             this.nextOffsets = new long[blocks];
             this.earlyParts = earlyParts;
             undecided.set(0, blocks);
         }
 
-        /** Sends any news, and returns whether that was the last answer. */
+        /** Returns whether the next answer is the last. */
         boolean update() {
-            boolean news = false;
             for (int index = undecided.nextSetBit(0); index >= 0; index = undecided.nextSetBit(index + 1)) {
                 BitSet outcome = outcome(owners[index], nextOffsets[index]);
                 if (outcome != null) {
                     outcome.set(index);
                     crowded.set(index, isCrowded(owners[index]));
                     undecided.clear(index);
-                    news = true;
+                    hasNews = true;
                 }
             }
-            if (undecided.isEmpty() || loop.hasElapsed(arrivedNs, PATIENCE)) {
+            isOver = undecided.isEmpty()
+                    || loop.hasElapsed(arrivedNs, loop.timings().serviceCall());
+            return isOver;
+        }
+
+        /** Sends what {@link #update} has found. */
+        void tell() {
+            if (isOver) {
                 answer.complete(progress());
-                return true;
-            }
-            if (news) {
+            } else if (hasNews) {
                 earlyParts.accept(progress());
             }
-            return false;
+            hasNews = false;
         }
 
         private @Nullable BitSet outcome(UploadingSegment segment, long next) {
@@ -230,7 +262,11 @@ final class UploadIntake implements Uploader.Listener {
 
         private Progress progress() {
             return new Progress(
-                    durable.toLongArray(), sealed.toLongArray(), missed.toLongArray(), crowded.toLongArray());
+                    durable.toLongArray(),
+                    sealed.toLongArray(),
+                    missed.toLongArray(),
+                    crowded.toLongArray(),
+                    windowBytesOf(sender));
         }
     }
 }

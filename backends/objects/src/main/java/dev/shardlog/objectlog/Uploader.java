@@ -81,8 +81,9 @@ final class Uploader {
         this.hedging = new Hedging(tuning, nextFlushNs);
     }
 
-    boolean isFull() {
-        return unconfirmedBytes >= tuning.shareBytes();
+    /** What its queue can still take. Nothing or less if it is full. */
+    long freeBytes() {
+        return tuning.shareBytes() - unconfirmedBytes;
     }
 
     /** Whether uploads have been tried for seconds, and none has succeeded. */

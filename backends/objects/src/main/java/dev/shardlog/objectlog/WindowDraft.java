@@ -14,13 +14,13 @@ record WindowDraft(List<RecentRuns.Run> runs) {
     static List<WindowDraft> split(List<RecentRuns.Run> window, int objectBytes) {
         List<RecentRuns.Run> sorted = new ArrayList<>(window);
         sorted.sort(Comparator.comparing(RecentRuns.Run::segment).thenComparingLong(RecentRuns.Run::offset));
-        long total = sorted.stream().mapToLong(run -> run.blocks().length).sum();
+        long total = sorted.stream().mapToLong(RecentRuns.Run::bytes).sum();
         long evenBytes = Math.ceilDiv(total, Math.ceilDiv(total, objectBytes));
         List<WindowDraft> drafts = new ArrayList<>();
         int first = 0;
         long bytes = 0;
         for (int next = 1; next <= sorted.size(); next++) {
-            bytes += sorted.get(next - 1).blocks().length;
+            bytes += sorted.get(next - 1).bytes();
             if (bytes >= evenBytes || next == sorted.size()) {
                 drafts.add(new WindowDraft(List.copyOf(sorted.subList(first, next))));
                 first = next;
@@ -35,7 +35,7 @@ record WindowDraft(List<RecentRuns.Run> runs) {
         for (RecentRuns.Run run : runs) {
             Table.append(
                     joined,
-                    new Table.Run(run.segment(), run.offset(), run.next(), 0, run.blocks().length),
+                    new Table.Run(run.segment(), run.offset(), run.next(), 0, run.bytes()),
                     objectBytes / RUNS_IN_A_FULL_OBJECT);
         }
         return new Table(number, joined);
@@ -43,7 +43,7 @@ record WindowDraft(List<RecentRuns.Run> runs) {
 
     byte[] contents(Table table) {
         ByteBuffer object = ByteBuffer.wrap(table.allocateObject()).position(table.bytes());
-        runs.forEach(run -> object.put(run.blocks()));
+        runs.forEach(run -> run.copyTo(object));
         return object.array();
     }
 }

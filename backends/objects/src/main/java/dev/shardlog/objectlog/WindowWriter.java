@@ -1,6 +1,5 @@
 package dev.shardlog.objectlog;
 
-import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -39,7 +38,7 @@ final class WindowWriter {
     private final Loop loop;
     private final ObjectTuning tuning;
     private final ObjectIndex catalog;
-    private final Fetcher fetcher;
+
     private final RecentRuns memory;
     private final Worker worker;
     private final VerifiedPuts puts;
@@ -52,13 +51,12 @@ final class WindowWriter {
     private long nextNumber;
     private int storing;
 
-    WindowWriter(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Listener listener) {
+    WindowWriter(ServiceContext context, ObjectIndex catalog, RecentRuns memory, Listener listener) {
         this.context = context;
         this.loop = context.loop();
         this.tuning = context.tuning();
         this.catalog = catalog;
-        this.fetcher = fetcher;
-        this.memory = fetcher.recentRuns();
+        this.memory = memory;
         this.worker = context.copier();
         this.puts = new VerifiedPuts(loop, context.lane(2 * PARALLEL_OBJECTS), worker);
         this.listener = listener;
@@ -70,15 +68,15 @@ final class WindowWriter {
 
     /** Takes a part that is stored. Each comes once, so the runs of windows never overlap. */
     void add(UploadBatch.Part part) {
-        if (!context.writesWindows() || memory.heapBytes() >= tuning.windowBytes() * 7 / 4) {
-            return;
+        if (context.writesWindows()) {
+            memory.add(part).ifPresent(this::add);
         }
-        RecentRuns.Run run =
-                new RecentRuns.Run(part.segment().id(), part.offset(), part.next(), Block.join(part.blocks()));
+    }
+
+    private void add(RecentRuns.Run run) {
         openedAtNs = filling.isEmpty() ? loop.nowNs() : openedAtNs;
         filling.add(run);
-        memory.add(run);
-        fillingBytes += RecentRuns.heapBytesOf(run);
+        fillingBytes += run.heapBytes();
         if (fillingBytes >= tuning.windowBytes()) {
             close();
         }
@@ -114,7 +112,7 @@ final class WindowWriter {
             storing++;
             loop.after(store(draft, nextNumber++), () -> {
                 storing--;
-                draft.runs().forEach(memory::remove);
+                draft.runs().forEach(memory::unpin);
                 storeQueued();
             });
         }
@@ -128,9 +126,7 @@ final class WindowWriter {
                 })
                 .thenCompose(built -> puts.put(key, built.contents()).thenAccept(sound -> {
                     if (sound) {
-                        StoredObject object = catalog.addWindow(built.table());
-                        catalog.verified(object);
-                        fetcher.remember(object, built.contents());
+                        catalog.verified(catalog.addWindow(built.table()));
                         report(draft, built.table());
                     }
                 }))

@@ -2,7 +2,7 @@
  * A backend that keeps segments in an object store.
  *
  * <p>Writers and readers hold an {@link dev.shardlog.objectlog.ObjectBackend}. It keeps a {@code ServiceLink} to each
- * service, which batches the blocks of every {@code ObjectAppender} and watches the service's {@code Reachability}.
+ * service, which batches the blocks of every {@code ObjectAppender} and watches the service's {@code ServiceHealth}.
  *
  * <p>{@link dev.shardlog.objectlog.ObjectLog} is the service. It has no disk.
  *

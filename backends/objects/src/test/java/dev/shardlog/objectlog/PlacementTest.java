@@ -29,14 +29,14 @@ class PlacementTest {
     }
 
     @Test
-    void aWriterLeavesASilentServiceWithinASecondAndReturnsSlowly() {
+    void aWriterLeavesASilentServiceWithin400MillisAndReturnsSlowly() {
         TestAppender appender = scene.open(0);
         scene.write(1, appender);
         scene.services.node("log-0").pause();
         appender.appendBlocks(1);
         assertThat(scene.millisFor(
                         () -> scene.until("a move", () -> !scene.placed(0).equals("log-0"))))
-                .isBetween(700L, 1000L);
+                .isBetween(250L, 400L);
         appender.close();
 
         scene.pass(5000);

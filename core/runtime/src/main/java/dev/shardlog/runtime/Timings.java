@@ -27,6 +27,19 @@ public record Timings(double scale) {
                 heartbeat().multipliedBy(2));
         ascending("a node is judged only after several heartbeats", heartbeat().multipliedBy(3), steadySilence());
         ascending("doubt makes the detector slower", steadySilence(), nodeSilence(), patientSilence(), settling());
+        ascending(
+                "one silent server is replaced before its backend is left",
+                serviceProbe().multipliedBy(3),
+                serviceSilence(),
+                brokerSilence(),
+                slowAppend());
+        ascending(
+                "a broker is avoided before it is given up",
+                brokerSilence(),
+                brokerAppend(),
+                brokerLag(),
+                brokerPatience());
+
         ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
         ascending(
                 "a backend is left later than it is returned to",
@@ -160,7 +173,77 @@ public record Timings(double scale) {
 
     // Brokers.
 
+    /** The silence of a broker that writes wait for, while another answers, after which new segments avoid it. */
+    public Duration brokerSilence() {
+        return millis(300);
+    }
+
+    /** How long a broker may take over an append before that is sent again, or over a probe before that fails. */
+    public Duration brokerAppend() {
+        return millis(1000);
+    }
+
+    /** How long an append that two brokers have confirmed is resent to the third. */
+    public Duration brokerLag() {
+        return millis(3000);
+    }
+
+    /** How long one is resent that they have not. */
+    public Duration brokerPatience() {
+        return millis(10_000);
+    }
+
+    /** The longest that a small read waits for a broker before it asks the next too. A bulk read waits five times as long. */
+    public Duration brokerHedge() {
+        return millis(300);
+    }
+
+    /** How long a broker may take over a read. */
+    public Duration brokerRead() {
+        return millis(5000);
+    }
+
+    /** How long a broker may take to say what it holds, or to store a repair. */
+    public Duration brokerCall() {
+        return millis(2000);
+    }
+
     // The object log and its bucket.
+
+    /** Between the probes of an object-log service that has calls to answer. */
+    public Duration serviceProbe() {
+        return millis(75);
+    }
+
+    /** The silence after which its shards go to other services. */
+    public Duration serviceSilence() {
+        return millis(250);
+    }
+
+    /** How long a service waits for another to seal a segment of its own, before it fences that one. */
+    public Duration holderPatience() {
+        return millis(500);
+    }
+
+    /** How long a service may take over a probe, and how long it holds an append before it says what it knows. */
+    public Duration serviceCall() {
+        return millis(2000);
+    }
+
+    /** How long a service waits for the metadata before it also looks for its fence in the bucket. */
+    public Duration fenceCheck() {
+        return millis(20);
+    }
+
+    /** How long a service may take over a read, or over a seal for another. */
+    public Duration storeRead() {
+        return millis(8000);
+    }
+
+    /** The silence of one of the store's endpoints after which calls go to the others. */
+    public Duration endpointSilence() {
+        return millis(300);
+    }
 
     // Readers, indexers and searches.
 

@@ -51,6 +51,10 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
                 options.addAll(List.of("-XX:+UseTransparentHugePages", "-Xlog:pagesize=off"));
             }
         }
+        if (role == Role.OBJECT_LOG) {
+            // Its caches fill the old generation quickly, and G1 looks for garbage again only after this many pauses.
+            options.add("-XX:G1MixedGCCountTarget=2");
+        }
         if (small) {
             options.add("-XX:TieredStopAtLevel=1");
         } else if (role != Role.INDEXER) {
