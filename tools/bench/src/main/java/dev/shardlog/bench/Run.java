@@ -151,6 +151,7 @@ public final class Run {
 
         stage.clock().startAt(meeting.agreeOnStartMs());
         stage.clock().sleepUntil(0);
+        stage.workers().surviveOutages(this::neverHealed);
         gauges.sampleClients();
         List<Thread> load = new ArrayList<>(generator.start());
         stage.workers().start(switches::watch);
@@ -169,19 +170,66 @@ public final class Run {
         if (!live) {
             checker.start();
         }
-        double releasedS = readToTheEnd();
+        Optional<long[]> tails = unlessDown(this::finalTails);
+        double uncollected = tails.isPresent() ? checkAll(tails.get(), live) : checkWhatWasRead();
+        site.nodes().ifPresent(nodes -> nodes.judge(stage.verdict()));
+        return new Ended(findings(generator, uncollected), switches.orders(), timeline.hits());
+    }
+
+    /** Returns the share of the log that cleanup has left, if that is measured. */
+    private double checkAll(long[] tails, boolean live) throws InterruptedException {
+        for (Follower follower : allFollowers()) {
+            stage.workers().start(() -> follower.finish(tails)).join();
+        }
+        double releasedS = stage.clock().nowS();
         // The index is compared meanwhile, so that a long comparison gives cleanup no extra time.
         Thread comparing = stage.workers().start(this::compare);
+        Scenario scenario = stage.scenario();
         double lastNeedS = scenario.consumers().stream()
                 .flatMap(consumer -> consumer.lag().stream())
                 .map(Scenario.Lag::toS)
                 .reduce(scenario.durationS(), Math::max);
         double uncollected = options.awaitCleanup() || scenario.limits(Metric.UNCOLLECTED_FRACTION)
-                ? uncollected(live ? lastNeedS : releasedS)
+                ? unlessDown(() -> uncollected(live ? lastNeedS : releasedS)).orElse(Double.NaN)
                 : Double.NaN;
         comparing.join();
-        site.nodes().ifPresent(nodes -> nodes.judge(stage.verdict()));
-        return new Ended(findings(generator, uncollected), switches.orders(), timeline.hits());
+        return uncollected;
+    }
+
+    /** Without the logs' ends there is no replay to hold the index against, and no cleanup to measure. */
+    private double checkWhatWasRead() throws InterruptedException {
+        stage.say().accept("the cluster has not healed, so only what could be read is checked");
+        for (Follower follower : allFollowers()) {
+            follower.abandon();
+        }
+        for (int shard : stage.ownShards()) {
+            stage.history().of(shard).ledger().closeUnfinished();
+        }
+        return Double.NaN;
+    }
+
+    private List<Follower> allFollowers() {
+        return Stream.concat(Stream.of(checker), followers.stream()).toList();
+    }
+
+    private interface Query<T> {
+        T ask() throws InterruptedException;
+    }
+
+    private <T> Optional<T> unlessDown(Query<T> query) throws InterruptedException {
+        try {
+            return Optional.of(query.ask());
+        } catch (Failure failure) {
+            if (!failure.isTransient()) {
+                throw failure;
+            }
+            neverHealed(failure);
+            return Optional.empty();
+        }
+    }
+
+    private void neverHealed(Failure failure) {
+        stage.verdict().check(Promise.THE_CLUSTER_HEALS, false, () -> "the run gave up on it: " + failure.getMessage());
     }
 
     private void compare() throws InterruptedException {
@@ -223,13 +271,11 @@ public final class Run {
             Follower follower = new Follower(stage, spec, Follower.Audit.NONE);
             followers.add(follower);
             if (spec.joinsAtS() == 0) {
-                follower.register();
-                follower.start();
+                follower.join();
             } else {
                 stage.workers().start(() -> {
                     stage.clock().sleepUntil(spec.joinsAtS());
-                    follower.register();
-                    follower.start();
+                    follower.join();
                 });
             }
         }
@@ -258,8 +304,7 @@ public final class Run {
                 }));
     }
 
-    /** Returns when every consumer had passed the whole log. */
-    private double readToTheEnd() throws InterruptedException {
+    private long[] finalTails() throws InterruptedException {
         // An abandoned write may still land, so the tails count only once they stand still.
         long[] tails = tails(stage.api());
         for (int round = 0; round < 10 && site.nodes().isPresent(); round++) {
@@ -270,11 +315,7 @@ public final class Run {
                 break;
             }
         }
-        checker.finish(tails);
-        for (Follower follower : followers) {
-            follower.finish(tails);
-        }
-        return stage.clock().nowS();
+        return tails;
     }
 
     private double uncollected(double releasedS) throws InterruptedException {
@@ -338,7 +379,11 @@ public final class Run {
     /** A consumer left on a cluster that lives on would hold back its cleanup for ever. The leading part ends last. */
     private void unregister() {
         if (site.nodes().isEmpty() && stage.part().leads()) {
-            Stream.concat(Stream.of(checker), followers.stream()).forEach(Follower::unregister);
+            try {
+                allFollowers().forEach(Follower::unregister);
+            } catch (Failure failure) {
+                stage.say().accept("remove the consumers " + stage.index() + "-* yourself: " + failure.getMessage());
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,13 @@ public final class RunThreads implements AutoCloseable {
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Thread owner = Thread.currentThread();
     private final AtomicReference<@Nullable Throwable> firstError = new AtomicReference<>();
+    private volatile Consumer<Failure> onOutage = this::fail;
     private volatile boolean closed;
+
+    /** From now on, a job that gives up on the cluster ends alone, and {@code listener} hears why. */
+    public void surviveOutages(Consumer<Failure> listener) {
+        onOutage = listener;
+    }
 
     /** Starts a job that mostly waits. */
     public Thread start(Job job) {
@@ -80,7 +87,11 @@ public final class RunThreads implements AutoCloseable {
             } catch (InterruptedException stopped) {
                 // Interruption is how a job is told to stop.
             } catch (Throwable error) {
-                fail(error);
+                if (error instanceof Failure failure && failure.isTransient()) {
+                    onOutage.accept(failure);
+                } else {
+                    fail(error);
+                }
             } finally {
                 threads.remove(Thread.currentThread());
             }

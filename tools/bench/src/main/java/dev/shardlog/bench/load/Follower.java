@@ -88,6 +88,16 @@ public final class Follower {
         }
     }
 
+    /** Registers and starts. If the cluster does not answer, nobody waits for it any longer. */
+    public void join() throws InterruptedException {
+        try {
+            register();
+            start();
+        } finally {
+            joined.countDown();
+        }
+    }
+
     public void start() {
         readings.forEach((shard, reading) -> readers.add(stage.workers().start(() -> read(shard, reading))));
         stage.workers().start(this::commitAsItGoes);
@@ -108,9 +118,7 @@ public final class Follower {
         } while (!stage.clock()
                         .await(STALL_LIMIT_S, TICK_S, () -> readers.stream().noneMatch(Thread::isAlive))
                 && progress() > before);
-        stopped = true;
-        readers.forEach(Thread::interrupt);
-        RunThreads.join(readers);
+        stop();
         readings.forEach((shard, reading) -> {
             reading.close(reading.next() == tails[shard]);
             if (reading.next() < tails[shard]) {
@@ -122,6 +130,18 @@ public final class Follower {
             }
         });
         Calls.insist(() -> stage.api().commit(name, positions()));
+    }
+
+    /** Ends where it is, in a cluster that cannot say where its logs end. */
+    public void abandon() throws InterruptedException {
+        stop();
+        readings.values().forEach(reading -> reading.close(false));
+    }
+
+    private void stop() throws InterruptedException {
+        stopped = true;
+        readers.forEach(Thread::interrupt);
+        RunThreads.join(readers);
     }
 
     /** Leaves the cluster's cleanup free again, if this run registered the consumer. */

@@ -18,6 +18,8 @@ public final class Ledger {
     private volatile long ackedEnd;
     private long sentWrites;
     private long ackedWrites;
+    private long abandonedWrites;
+    private long readWrites;
 
     /** Positions below {@code base} were written before this run. */
     public Ledger(int shard, long base, Verdict verdict) {
@@ -73,6 +75,7 @@ public final class Ledger {
 
     /** Notes that these writes will never be acknowledged. */
     public synchronized void abandoned(Sent sent) {
+        abandonedWrites += sent.count();
         for (long hash : sent.hashes) {
             inDoubt.merge(Slots.content(hash), 1, Integer::sum);
         }
@@ -80,6 +83,7 @@ public final class Ledger {
 
     /** Takes a record of the log. */
     public synchronized void read(long position, long timestamp, long hash) {
+        readWrites++;
         meet(position, Slots.READ, Slots.fingerprint(hash, timestamp));
     }
 
@@ -92,15 +96,28 @@ public final class Ledger {
 
     /** Judges what has not met, once all writes have ended and the log has been read to its tail. */
     public synchronized void close() {
-        verdict.tested(Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, ackedWrites);
-        verdict.tested(Promise.NOTHING_IS_DOUBLED_OR_INVENTED, sentWrites);
+        close(true);
+    }
+
+    /** Judges a log that could be read only in part. What lies beyond is neither counted as checked nor called lost. */
+    public synchronized void closeUnfinished() {
+        close(false);
+    }
+
+    private void close(boolean wasReadWhole) {
+        verdict.tested(
+                Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, wasReadWhole ? ackedWrites : Math.min(ackedWrites, readWrites));
+        verdict.tested(Promise.NOTHING_IS_DOUBLED_OR_INVENTED, wasReadWhole ? sentWrites : readWrites);
         verdict.tested(Promise.PRODUCER_ORDER_HOLDS, ackedWrites);
         verdict.tested(Promise.REAL_TIME_ORDER_HOLDS, ackedWrites);
+        boolean allHaveEnded = wasReadWhole || ackedWrites + abandonedWrites >= sentWrites;
         slots.unmet(MOST_UNMET).forEach((position, slot) -> {
             if (Slots.state(slot) == Slots.ACKED) {
-                verdict.broken(
-                        Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, at(position) + " was acknowledged, but never read");
-            } else if (inDoubt.merge(Slots.content(slot), -1, Integer::sum) < 0) {
+                if (wasReadWhole) {
+                    verdict.broken(
+                            Promise.ACKNOWLEDGED_WRITES_ARE_SAVED, at(position) + " was acknowledged, but never read");
+                }
+            } else if (allHaveEnded && inDoubt.merge(Slots.content(slot), -1, Integer::sum) < 0) {
                 verdict.broken(
                         Promise.NOTHING_IS_DOUBLED_OR_INVENTED,
                         at(position) + " holds a write that is elsewhere in the log too, or was never sent");

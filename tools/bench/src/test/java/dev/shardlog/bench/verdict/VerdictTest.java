@@ -37,6 +37,27 @@ class VerdictTest {
     }
 
     @Test
+    void aLogThatCouldBeReadOnlyInPartIsJudgedThatFar() {
+        ledger.acked(send(A), 0, 1);
+        ledger.acked(send(SALE), 1, 1);
+        ledger.acked(send(B), 2, 1);
+        read(0, 1, A);
+        ledger.closeUnfinished();
+        assertThat(verdict.brokenPromises()).isEmpty();
+        assertThat(verdict.outcomes())
+                .filteredOn(outcome -> outcome.promise() == ACKNOWLEDGED_WRITES_ARE_SAVED)
+                .extracting(Verdict.Outcome::tested)
+                .containsExactly(1L);
+    }
+
+    @Test
+    void anInventedWriteIsCaughtInALogThatCouldBeReadOnlyInPart() {
+        read(0, 1, B);
+        ledger.closeUnfinished();
+        assertThat(verdict.brokenPromises()).containsExactly(NOTHING_IS_DOUBLED_OR_INVENTED);
+    }
+
+    @Test
     void aLostWriteIsCaught() {
         ledger.acked(send(A), 0, 1);
         assertBroken(ACKNOWLEDGED_WRITES_ARE_SAVED);
