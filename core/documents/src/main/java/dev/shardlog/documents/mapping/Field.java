@@ -68,6 +68,12 @@ public record Field(
                 || (equals(DYNAMIC_DOUBLE) && other.equals(of(FieldType.FLOAT)));
     }
 
+    /** Whether a change of its values needs no indexing: they are only stored, or wholly in columns. */
+    public boolean isLive() {
+        return (type == FieldType.TEXT ? !indexed : docValues || !indexed)
+                && (fields.isEmpty() || fields.values().stream().allMatch(Field::isLive));
+    }
+
     /** How its text is cut into words. */
     public Analysis analysis() {
         return analyzer == null ? Analysis.STANDARD : analyzer;

@@ -83,7 +83,7 @@ public record Conditions(Check check, long number, long term, int flags) {
      *
      * @param version the document's, or that of its recent deletion, or else -1
      */
-    public @Nullable String conflict(@Nullable Document document, long version) {
+    public @Nullable String conflict(@Nullable StoredDocument document, long version) {
         return switch (check) {
             case NONE -> null;
             case ABSENT -> document == null ? null : "document already exists (current version [" + version + "])";

@@ -8,7 +8,9 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -63,6 +65,14 @@ public final class DocumentWalker {
         return walk(new DocumentWalker(mapping, sink, APPLIED), document);
     }
 
+    /** Like {@link #walk(Mapping, byte[], Sink)}, for the values of one field. */
+    static void walk(Mapping mapping, String path, Field field, List<String> values, Sink sink) {
+        DocumentWalker walker = new DocumentWalker(mapping, sink, APPLIED);
+        for (String value : values) {
+            walker.scalar(path, field, () -> value);
+        }
+    }
+
     private static Map<String, Field> walk(DocumentWalker walker, byte[] document) {
         try (JsonParser parser = JsonObject.enter(document)) {
             walker.members("", parser);
@@ -100,7 +110,7 @@ public final class DocumentWalker {
                     var _ = Values.number(path, FieldType.DOUBLE, parser.getString());
                 }
                 if (field != null) {
-                    scalar(path, field, parser);
+                    scalar(path, field, parser::getString);
                 } else {
                     unmapped(path, parser);
                 }
@@ -116,7 +126,7 @@ public final class DocumentWalker {
             propose(path, field);
         }
         try {
-            scalar(path, field, parser);
+            scalar(path, field, parser::getString);
         } catch (Failure misfit) {
             if (field.type() == FieldType.OBJECT) {
                 throw misfit;
@@ -155,28 +165,30 @@ public final class DocumentWalker {
         };
     }
 
-    private void scalar(String path, Field field, JsonParser parser) {
+    private void scalar(String path, Field field, Supplier<String> value) {
         switch (field.type()) {
             case OBJECT -> throw Failure.invalid("[" + path + "] needs an object");
             case TEXT -> {
                 if (field.indexed()) {
-                    sink.text(path, field, parser.getString());
+                    sink.text(path, field, value.get());
                 }
             }
             case KEYWORD -> {
                 if (field.indexed() || field.docValues()) {
-                    keyword(path, field, parser.getString());
+                    keyword(path, field, value.get());
                 }
             }
-            case BOOLEAN -> sink.keyword(path, field, String.valueOf(Values.truth(path, parser.getString())));
+            case BOOLEAN -> sink.keyword(path, field, String.valueOf(Values.truth(path, value.get())));
             case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, DATE -> {
-                String text = parser.getString();
+                String text = value.get();
                 if (!text.isEmpty()) {
                     number(path, field, text);
                 }
             }
         }
-        field.fields().forEach((name, other) -> scalar(path + "." + name, other, parser));
+        if (!field.fields().isEmpty()) {
+            field.fields().forEach((name, other) -> scalar(path + "." + name, other, value));
+        }
     }
 
     private void number(String path, Field field, String text) {

@@ -10,13 +10,18 @@ public interface Documents {
     long EVERYTHING = Long.MAX_VALUE;
 
     @Nullable
-    Document find(String scope, String id) throws IOException;
+    StoredDocument locate(String scope, String id) throws IOException;
 
-    /**
-     * @param now null to delete it
-     * @param existed false only if there is surely no such document yet
-     */
-    void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed);
+    default @Nullable Document find(String scope, String id) throws IOException {
+        StoredDocument stored = locate(scope, id);
+        return stored == null ? null : stored.whole();
+    }
+
+    /** @param now null to delete it */
+    void put(int shard, Mapping mapping, String id, @Nullable Document now) throws IOException;
+
+    /** Gives a document that exists another {@linkplain Cut skeleton}, for the same text. */
+    void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) throws IOException;
 
     /** Removes a shard's documents of one scope: {@link #EVERYTHING}, or the {@link Notes} that expire before a time. */
     void purge(int shard, String scope, long beforeMicros) throws IOException;

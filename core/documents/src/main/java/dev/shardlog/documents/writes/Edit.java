@@ -24,15 +24,41 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
      *
      * @param old null if the write gives the whole document
      */
-    static Edit of(Mapping mapping, LogRecord record, @Nullable Conditions conditions, @Nullable Document old) {
+    static Edit of(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte @Nullable [] old) {
         byte[] doc = record.write().doc();
         Edit edit = old == null
                 ? new Edit(doc, doc, DocumentWalker.check(mapping, doc, record.rules()))
-                : patch(mapping, record, conditions, old.source());
+                : patch(mapping, record, conditions, old);
         if (edit.source != null && edit.source.length > Limits.DOCUMENT_BYTES) {
             throw Failure.invalid("the document would pass the limit of " + Limits.DOCUMENT_BYTES + " bytes");
         }
         return edit;
+    }
+
+    /**
+     * The skeleton that a set or an add makes of a document's, if that is all it does. Null if it touches text, changes nothing,
+     * needs a new field or fails: then the whole document decides.
+     */
+    static byte @Nullable [] ofSkeleton(
+            Mapping mapping, LogRecord record, @Nullable Conditions conditions, StoredDocument old) {
+        byte[] before = old.skeleton();
+        if (!Cut.isObject(before)) {
+            return null;
+        }
+        Edit edit;
+        try {
+            edit = Verdicts.ofRecord(() -> patch(mapping, record, conditions, before));
+        } catch (Failure refused) {
+            return null;
+        }
+        // A patch without text can remove a placeholder, but cannot move or add one.
+        return edit.source != null
+                        && edit.missing.isEmpty()
+                        && edit.source.length + old.textBytes() <= Limits.DOCUMENT_BYTES
+                        && Cut.of(mapping, record.write().doc()).textBytes() == 0
+                        && Cut.placeholders(edit.source) == Cut.placeholders(before)
+                ? edit.source
+                : null;
     }
 
     private static Edit patch(Mapping mapping, LogRecord record, @Nullable Conditions conditions, byte[] old) {

@@ -67,7 +67,7 @@ public final class Effects {
             return conditions != null && conditions.has(flag);
         }
 
-        boolean givesWholeDocument(@Nullable Document old) {
+        boolean givesWholeDocument(@Nullable StoredDocument old) {
             return write().op() == Op.UPSERT || (old == null && has(Conditions.OR_CREATE));
         }
 
@@ -154,7 +154,7 @@ public final class Effects {
             Write write = turn.write();
             Conditions conditions = turn.conditions();
             long position = turn.record().position();
-            Document old = documents.find(mapping.index(), write.id());
+            StoredDocument old = documents.locate(mapping.index(), write.id());
             boolean whole = turn.givesWholeDocument(old);
             if (old == null && !whole && (write.op() != Op.DELETE || conditions == null)) {
                 return conditions == null && write.op() != Op.DELETE
@@ -185,9 +185,18 @@ public final class Effects {
                     ? mapping
                     : pastMappings.computeIfAbsent(
                             asOf + "/" + mapping.index(), key -> Mappings.asOf(state, mapping, asOf));
+            StoredDocument patched = whole ? null : old;
+            byte[] skeleton = patched == null || turn.has(Conditions.WITH_SOURCE)
+                    ? null
+                    : Edit.ofSkeleton(usable, turn.record(), conditions, patched);
+            if (skeleton != null) {
+                documents.amend(mapping, write.id(), version, position, skeleton);
+                return turn.outcome(Outcome.Kind.UPDATED, version, position, Outcome.NO_DETAIL);
+            }
+            byte[] source = patched == null ? null : patched.whole().source();
             Edit edit;
             try {
-                edit = Verdicts.ofRecord(() -> Edit.of(usable, turn.record(), conditions, whole ? null : old));
+                edit = Verdicts.ofRecord(() -> Edit.of(usable, turn.record(), conditions, source));
             } catch (Failure refused) {
                 return rejected(refused);
             }
@@ -198,10 +207,19 @@ public final class Effects {
                 unmapped = edit.checked();
                 return null;
             }
-            return conflicted != null ? conflicted : put(mapping, turn, old, version, edit.source());
+            if (conflicted != null) {
+                return conflicted;
+            }
+            if (edit.source() == null) {
+                StoredDocument same = requireNonNull(old);
+                return turn.outcome(Outcome.Kind.NOOP, same.version(), same.seqNo(), requireNonNull(source));
+            }
+            documents.put(notes.shard(), mapping, write.id(), new Document(write.id(), version, position, edit.source()));
+            return turn.outcome(
+                    old == null ? Outcome.Kind.CREATED : Outcome.Kind.UPDATED, version, position, edit.source());
         }
 
-        private long versionBefore(String scope, Turn turn, @Nullable Document old) throws IOException {
+        private long versionBefore(String scope, Turn turn, @Nullable StoredDocument old) throws IOException {
             if (old != null) {
                 return old.version();
             }
@@ -211,23 +229,11 @@ public final class Effects {
                             scope, turn.write().id(), turn.record().timestamp());
         }
 
-        private Outcome put(
-                Mapping mapping, Turn turn, @Nullable Document old, long version, byte @Nullable [] source) {
-            if (source == null) {
-                Document same = requireNonNull(old);
-                return turn.outcome(Outcome.Kind.NOOP, same.version(), same.seqNo(), same.source());
-            }
-            String id = turn.write().id();
-            long position = turn.record().position();
-            documents.put(notes.shard(), mapping, id, new Document(id, version, position, source), old != null);
-            return turn.outcome(old == null ? Outcome.Kind.CREATED : Outcome.Kind.UPDATED, version, position, source);
-        }
-
         /** With conditions, even an absent document's deletion is remembered, so that an older version cannot follow it. */
-        private Outcome delete(Mapping mapping, Turn turn, boolean exists, long version) {
+        private Outcome delete(Mapping mapping, Turn turn, boolean exists, long version) throws IOException {
             LogRecord record = turn.record();
             if (exists) {
-                documents.put(notes.shard(), mapping, record.write().id(), null, true);
+                documents.put(notes.shard(), mapping, record.write().id(), null);
             }
             if (turn.conditions() != null) {
                 notes.rememberDeletion(mapping.index(), record.write().id(), version, record.timestamp());
@@ -294,7 +300,7 @@ public final class Effects {
             return turn.write().op() == Op.UPSERT
                     || (firstOfItsId
                             && turn.has(Conditions.OR_CREATE)
-                            && documents.find(scope, turn.write().id()) == null);
+                            && documents.locate(scope, turn.write().id()) == null);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 
 /** Finds the members of an object that a parser has already accepted. It checks nothing, and decodes only names. */
 final class JsonSpans {
@@ -45,20 +46,83 @@ final class JsonSpans {
         return members;
     }
 
-    /** Any but a plain name is left to the parser, which is also the judge of whether two are the same. */
-    private String name(int start, int end) {
+    /** Takes a string, a number or a boolean, with the dotted path of its field. */
+    interface ScalarReader {
+        void read(String path, int start, int end);
+    }
+
+    /** In order, at any depth. */
+    static void forEachScalar(byte[] object, ScalarReader reader) {
+        JsonSpans spans = new JsonSpans(object);
+        spans.skipPast('{');
+        spans.scalarsOfMembers("", reader);
+    }
+
+    private void scalarsOfMembers(String prefix, ScalarReader reader) {
+        for (skipSpace(); bytes[at] != '}'; skipSpace()) {
+            skipPast('"');
+            int start = at - 1;
+            skipRestOfString();
+            String name = name(start, at);
+            skipPast(':');
+            scalarsOfValue(prefix.isEmpty() ? name : prefix + name, reader);
+        }
+        at++;
+    }
+
+    private void scalarsOfValue(String path, ScalarReader reader) {
+        skipSpace();
+        int start = at;
+        if (bytes[start] == '{') {
+            at++;
+            scalarsOfMembers(path + ".", reader);
+        } else if (bytes[start] == '[') {
+            at++;
+            for (skipSpace(); bytes[at] != ']'; skipSpace()) {
+                at += bytes[at] == ',' ? 1 : 0;
+                scalarsOfValue(path, reader);
+            }
+            at++;
+        } else if (skipValue() != JsonToken.VALUE_NULL) {
+            reader.read(path, start, at);
+        }
+    }
+
+    /** What a parser gives as the text of this scalar. */
+    static String textOf(byte[] json, int start, int end) {
+        if (json[start] != '"') {
+            return new String(json, start, end - start, ISO_8859_1);
+        }
+        if (isPlain(json, start, end)) {
+            return new String(json, start + 1, end - start - 2, ISO_8859_1);
+        }
+        try (JsonParser parser = JsonObject.JSON.createParser(ObjectReadContext.empty(), json, start, end - start)) {
+            parser.nextToken();
+            return parser.getString();
+        }
+    }
+
+    private static boolean isPlain(byte[] json, int start, int end) {
         for (int i = start; i < end; i++) {
-            if (bytes[i] < 0 || bytes[i] == '\\') {
-                byte[] alone = new byte[end - start + 4];
-                alone[0] = '{';
-                System.arraycopy(bytes, start, alone, 1, end - start);
-                System.arraycopy(new byte[] {':', '0', '}'}, 0, alone, alone.length - 3, 3);
-                try (JsonParser parser = JsonObject.enter(alone)) {
-                    return parser.nextName();
-                }
+            if (json[i] < 0 || json[i] == '\\') {
+                return false;
             }
         }
-        return new String(bytes, start + 1, end - start - 2, ISO_8859_1);
+        return true;
+    }
+
+    /** Any but a plain name is left to the parser, which is also the judge of whether two are the same. */
+    private String name(int start, int end) {
+        if (isPlain(bytes, start, end)) {
+            return new String(bytes, start + 1, end - start - 2, ISO_8859_1);
+        }
+        byte[] alone = new byte[end - start + 4];
+        alone[0] = '{';
+        System.arraycopy(bytes, start, alone, 1, end - start);
+        System.arraycopy(new byte[] {':', '0', '}'}, 0, alone, alone.length - 3, 3);
+        try (JsonParser parser = JsonObject.enter(alone)) {
+            return parser.nextName();
+        }
     }
 
     private JsonToken skipValue() {
@@ -72,7 +136,7 @@ final class JsonSpans {
             return first == '{' ? JsonToken.START_OBJECT : JsonToken.START_ARRAY;
         }
         boolean whole = true;
-        for (; bytes[at] > ' ' && bytes[at] != ',' && bytes[at] != '}'; at++) {
+        for (; bytes[at] > ' ' && bytes[at] != ',' && bytes[at] != '}' && bytes[at] != ']'; at++) {
             whole &= bytes[at] >= '0' && bytes[at] <= '9';
         }
         return switch (first) {
@@ -113,14 +177,20 @@ final class JsonSpans {
 
     /** Whether any byte is 0xFF. */
     static boolean hasFullByte(byte[] bytes) {
-        int at = 0;
-        while (at + Long.BYTES <= bytes.length && !hasZeroByte(~Bytes.getLong(bytes, at))) {
+        return indexOf(bytes, 0, (byte) 0xFF) >= 0;
+    }
+
+    /** -1 if there is none. */
+    static int indexOf(byte[] bytes, int from, byte wanted) {
+        long eight = ONES * (wanted & 0xFF);
+        int at = from;
+        while (at + Long.BYTES <= bytes.length && !hasZeroByte(eight ^ Bytes.getLong(bytes, at))) {
             at += Long.BYTES;
         }
-        while (at < bytes.length && bytes[at] != (byte) 0xFF) {
+        while (at < bytes.length && bytes[at] != wanted) {
             at++;
         }
-        return at < bytes.length;
+        return at < bytes.length ? at : -1;
     }
 
     /** Whether none of eight bytes is a quote or a backslash. */

@@ -32,12 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Notes {
     public static final String INDEX = "_notes";
-    public static final String UNTIL = "until";
+    private static final String UNTIL = "until";
 
     private static final String OUTCOME = "outcome";
     private static final Field SOURCE_ONLY =
             new Field(FieldType.KEYWORD, false, false, Field.NO_LIMIT, null, Collections.emptyNavigableMap());
-    private static final Mapping MAPPING =
+    public static final Mapping MAPPING =
             new Mapping(INDEX, 0, Map.of(UNTIL, Field.of(FieldType.LONG), OUTCOME, SOURCE_ONLY));
     /** OpenSearch's default for {@code gc_deletes}. */
     private static final long DELETION_MICROS = TimeUnit.SECONDS.toMicros(60);
@@ -61,6 +61,11 @@ public final class Notes {
         this.deletionsUntilMicros = position == 0 ? 0 : UNKNOWN;
     }
 
+    /** Whether a note with this seq_no is swept at this time. */
+    public static boolean hasExpired(long seqNo, long nowMicros) {
+        return seqNo > 0 && seqNo < nowMicros;
+    }
+
     int shard() {
         return shard;
     }
@@ -73,7 +78,7 @@ public final class Notes {
     }
 
     /** Puts what is only in memory among the documents. Call before they are committed. */
-    public void save() {
+    public void save() throws IOException {
         if (rejections != null) {
             rejections.save();
         }
@@ -121,7 +126,7 @@ public final class Notes {
             rejections().forget(scope);
             documents.purge(shard, scope, Documents.EVERYTHING);
             String id = "generation/" + shard + "/" + name;
-            documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)), true);
+            documents.put(shard, MAPPING, id, new Document(id, generation + 1L, 0, "{}".getBytes(UTF_8)));
             scopes.remove(name);
         }
     }
@@ -132,12 +137,12 @@ public final class Notes {
         return note != null && nowMicros < note.seqNo() ? note.version() : -1;
     }
 
-    public void rememberDeletion(String scope, String id, long version, long nowMicros) {
+    public void rememberDeletion(String scope, String id, long version, long nowMicros) throws IOException {
         deletionsUntilMicros = nowMicros + DELETION_MICROS;
         putUntil("deleted/" + scope + "/" + id, version, deletionsUntilMicros, Outcome.NO_DETAIL);
     }
 
-    public void rememberOutcome(LogRecord record, Outcome outcome) {
+    public void rememberOutcome(LogRecord record, Outcome outcome) throws IOException {
         putUntil(
                 "outcome/" + shard + "/" + record.position(),
                 0,
@@ -151,9 +156,9 @@ public final class Notes {
     }
 
     /** Stores a note that never expires, or removes it. */
-    void keep(String id, byte @Nullable [] content) {
+    void keep(String id, byte @Nullable [] content) throws IOException {
         if (content == null) {
-            documents.put(shard, MAPPING, id, null, true);
+            documents.put(shard, MAPPING, id, null);
         } else {
             putUntil(id, 0, Long.MAX_VALUE, content);
         }
@@ -168,10 +173,10 @@ public final class Notes {
         return Base64.getDecoder().decode(source.substring(source.indexOf(":\"") + 2, source.length() - 2));
     }
 
-    /** The expiry is both the note's seq_no, to be read, and a field, to be swept by. */
-    private void putUntil(String id, long version, long untilMicros, byte[] outcome) {
+    /** The expiry is the note's seq_no. */
+    private void putUntil(String id, long version, long untilMicros, byte[] outcome) throws IOException {
         String source = "{\"" + UNTIL + "\":" + untilMicros + ",\"" + OUTCOME + "\":\""
                 + Base64.getEncoder().encodeToString(outcome) + "\"}";
-        documents.put(shard, MAPPING, id, new Document(id, version, untilMicros, source.getBytes(UTF_8)), true);
+        documents.put(shard, MAPPING, id, new Document(id, version, untilMicros, source.getBytes(UTF_8)));
     }
 }

@@ -45,7 +45,7 @@ public final class RejectionLog {
         }
     }
 
-    void add(long position, String scope, String id, String reason) {
+    void add(long position, String scope, String id, String reason) throws IOException {
         long number = position / RejectionPage.POSITIONS;
         RejectionPage page = newest;
         if (page == null) {
@@ -61,7 +61,7 @@ public final class RejectionLog {
     }
 
     /** Call before the documents are committed. */
-    void save() {
+    void save() throws IOException {
         if (unsaved) {
             notes.keep(idOf("newest"), newest == null ? null : Wire.encode(newest));
             unsaved = false;
@@ -83,9 +83,11 @@ public final class RejectionLog {
     }
 
     /** Forgets the pages that lie wholly below the oldest position that the log keeps. */
-    public void trim(long head) {
+    public void trim(long head) throws IOException {
         long first = head / RejectionPage.POSITIONS;
-        older.headMap(first).keySet().forEach(number -> notes.keep(idOf(number), null));
+        for (long number : older.headMap(first).keySet()) {
+ notes.keep(idOf(number), null);
+}
         older.headMap(first).clear();
         if (newest != null && newest.number() < first) {
             newest = null;
@@ -129,7 +131,7 @@ public final class RejectionLog {
         return summary.count() > 0 && (summary.onlyScope() == null || indexes.test(Names.nameOf(summary.onlyScope())));
     }
 
-    private Summary store(RejectionPage page) {
+    private Summary store(RejectionPage page) throws IOException {
         notes.keep(idOf(page.number()), Wire.encode(page));
         Summary summary = Summary.of(page);
         older.put(page.number(), summary);

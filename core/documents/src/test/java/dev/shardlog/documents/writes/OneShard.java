@@ -32,6 +32,10 @@ final class OneShard implements Documents {
             List.of(new BackendSpec("brokers", Role.BROKER)),
             "brokers"));
     int commits;
+    int amended;
+
+    /** Whether writes may change skeletons alone. */
+    boolean cuts = true;
 
     Outcome apply(Write write) throws IOException {
         return apply(LogRecord.LATEST_RULES, List.of(write)).getFirst();
@@ -79,8 +83,29 @@ final class OneShard implements Documents {
         return stored.get(scope + "/" + id);
     }
 
+    private record Located(Document whole, long version, long seqNo, byte[] skeleton, int textBytes)
+            implements StoredDocument {}
+
     @Override
-    public void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed) {
+    public @Nullable StoredDocument locate(String scope, String id) {
+        Document document = find(scope, id);
+        if (document == null) {
+            return null;
+        }
+        Mapping mapping = mappings.find(state, scope);
+        Cut cut = mapping == null || !cuts ? Cut.allText(document.source()) : Cut.of(mapping, document.source());
+        return new Located(document, document.version(), document.seqNo(), cut.skeleton(), cut.textBytes());
+    }
+
+    @Override
+    public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) {
+        byte[] text = Cut.of(mapping, find(mapping.index(), id).source()).text();
+        put(0, mapping, id, new Document(id, version, seqNo, Cut.join(skeleton, text)));
+        amended++;
+    }
+
+    @Override
+    public void put(int shard, Mapping mapping, String id, @Nullable Document now) {
         stored.compute(mapping.index() + "/" + id, (key, old) -> now);
     }
 

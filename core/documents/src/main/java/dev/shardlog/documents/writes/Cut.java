@@ -1,0 +1,171 @@
+package dev.shardlog.documents.writes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.Bytes;
+import java.security.MessageDigest;
+import java.util.Arrays;
+
+/**
+ * A source in two parts, from which it can be joined again byte for byte. Its <b>text</b> is the values that can change
+ * only by indexing the document again. Its <b>skeleton</b> is the same JSON with a placeholder for each of those, so a
+ * {@code set} or an {@code add} of {@linkplain Field#isLive live} fields does to the skeleton what it would do to the source.
+ *
+ * <pre>
+ * source     {"title":"Oak lamp","tags":["oak","lamp"],"price":24.50}
+ * skeleton   {"title":"␡","tags":["␡","␡"],"price":24.50}
+ * text       "Oak lamp"␀"oak"␀"lamp"␀
+ * </pre>
+ *
+ * <p>The rare source that has the placeholder's byte outside its text is all text, and its skeleton is one placeholder.
+ */
+public final class Cut {
+    public static final int HASH_BYTES = 16;
+
+    private static final byte MARK = 0x7F;
+    private static final byte[] PLACEHOLDER = {'"', MARK, '"'};
+
+    /** Skeletons stay in memory, so a string that is only stored counts as text from this length on. */
+    private static final int LONG_STRING_BYTES = 1024;
+
+    private static final ThreadLocal<MessageDigest> SHA = ThreadLocal.withInitial(Bytes::newSha256);
+
+    private final byte[] source;
+    private int[] bounds = new int[8];
+    private String[] paths = new String[4];
+    private int spans;
+    private int textBytes;
+    private byte[] skeleton = PLACEHOLDER;
+
+    private Cut(byte[] source) {
+        this.source = source;
+    }
+
+    /** @param source one that fits the mapping */
+    public static Cut of(Mapping mapping, byte[] source) {
+        Cut cut = new Cut(source);
+        JsonSpans.forEachScalar(source, (path, start, end) -> {
+            Field field = mapping.fields().get(path);
+            if (field == null || !field.isLive() || (end - start >= LONG_STRING_BYTES && isOnlyStored(field))) {
+                cut.add(path, start, end);
+            }
+        });
+        cut.skeleton = cut.withPlaceholders();
+        return placeholders(cut.skeleton) == cut.spans ? cut : allText(source);
+    }
+
+    public static Cut allText(byte[] source) {
+        Cut cut = new Cut(source);
+        cut.add("", 0, source.length);
+        return cut;
+    }
+
+    private static boolean isOnlyStored(Field field) {
+        return (field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD)
+                && !field.docValues()
+                && field.fields().isEmpty();
+    }
+
+    private void add(String path, int start, int end) {
+        if (spans == paths.length) {
+            paths = Arrays.copyOf(paths, 2 * spans);
+            bounds = Arrays.copyOf(bounds, 4 * spans);
+        }
+        paths[spans] = path;
+        bounds[2 * spans] = start;
+        bounds[2 * spans + 1] = end;
+        spans++;
+        textBytes += end - start + 1;
+    }
+
+    private byte[] withPlaceholders() {
+        if (spans == 0) {
+            return source;
+        }
+        byte[] out = new byte[source.length - textBytes + spans * (PLACEHOLDER.length + 1)];
+        int from = 0;
+        int at = 0;
+        for (int span = 0; span < spans; span++) {
+            at = copy(source, from, bounds[2 * span], out, at);
+            at = copy(PLACEHOLDER, 0, PLACEHOLDER.length, out, at);
+            from = bounds[2 * span + 1];
+        }
+        copy(source, from, source.length, out, at);
+        return out;
+    }
+
+    public byte[] skeleton() {
+        return skeleton;
+    }
+
+    public int textBytes() {
+        return textBytes;
+    }
+
+    public byte[] text() {
+        byte[] text = new byte[textBytes];
+        int at = 0;
+        for (int span = 0; span < spans; span++) {
+            at = copy(source, bounds[2 * span], bounds[2 * span + 1], text, at) + 1;
+        }
+        return text;
+    }
+
+    /**
+     * The start of a SHA-256 of the text's values and their paths. If two documents of an index have the same, their text is
+     * indexed alike, and the skeleton of either joins with the text of the other.
+     */
+    public byte[] textHash() {
+        MessageDigest sha = SHA.get();
+        for (int span = 0; span < spans; span++) {
+            byte[] path = paths[span].getBytes(UTF_8);
+            sha.update(path);
+            // Neither a path nor a value has this byte.
+            sha.update((byte) 0xFF);
+            sha.update(source, bounds[2 * span], bounds[2 * span + 1] - bounds[2 * span]);
+            sha.update((byte) 0xFF);
+        }
+        return Arrays.copyOf(sha.digest(), HASH_BYTES);
+    }
+
+    /** The source that has these parts. */
+    public static byte[] join(byte[] skeleton, byte[] text) {
+        if (!isObject(skeleton)) {
+            return Arrays.copyOf(text, text.length - 1);
+        }
+        byte[] out = new byte[skeleton.length + text.length - placeholders(skeleton) * (PLACEHOLDER.length + 1)];
+        int from = 0;
+        int at = 0;
+        for (int start = 0; start < text.length; ) {
+            int mark = JsonSpans.indexOf(skeleton, from, MARK);
+            int end = JsonSpans.indexOf(text, start, (byte) 0);
+            at = copy(skeleton, from, mark - 1, out, at);
+            at = copy(text, start, end, out, at);
+            from = mark + 2;
+            start = end + 1;
+        }
+        copy(skeleton, from, skeleton.length, out, at);
+        return out;
+    }
+
+    /** False for the skeleton of a source that is all text. */
+    static boolean isObject(byte[] skeleton) {
+        return skeleton[0] != '"';
+    }
+
+    static int placeholders(byte[] skeleton) {
+        int count = 0;
+        for (int at = JsonSpans.indexOf(skeleton, 0, MARK); at >= 0; at = JsonSpans.indexOf(skeleton, at + 1, MARK)) {
+            count++;
+        }
+        return count;
+    }
+
+    private static int copy(byte[] from, int start, int end, byte[] to, int at) {
+        System.arraycopy(from, start, to, at, end - start);
+        return at + end - start;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.shardlog.index.sources;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.ZstdDictTrainer;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What texts have in common, so that each compresses well by itself. Any thread may use it. */
+public final class Dictionary {
+    /** Compresses without one. */
+    public static final Dictionary NONE = new Dictionary(new byte[0]);
+
+    private static final int LEVEL = 3;
+    private static final int MOST_BYTES = 64 << 10;
+    private static final int SAMPLE_BYTES_PER_BYTE = 16;
+
+    private static final ThreadLocal<ZstdDecompressCtx> WITH = ThreadLocal.withInitial(Dictionary::newDecompressor);
+    private static final ThreadLocal<ZstdDecompressCtx> WITHOUT = ThreadLocal.withInitial(Dictionary::newDecompressor);
+
+    private final byte[] bytes;
+    private final @Nullable ZstdDictDecompress forReading;
+    private @Nullable ZstdDictCompress forWriting;
+
+    Dictionary(byte[] bytes) {
+        this.bytes = bytes;
+        this.forReading = bytes.length == 0 ? null : new ZstdDictDecompress(bytes);
+    }
+
+    /** {@link #NONE} if the samples teach nothing. */
+    static Dictionary trainedOn(List<byte[]> samples) {
+        int total = samples.stream().mapToInt(sample -> sample.length).sum();
+        ZstdDictTrainer trainer = new ZstdDictTrainer(total, Math.min(MOST_BYTES, total / SAMPLE_BYTES_PER_BYTE));
+        samples.forEach(trainer::addSample);
+        try {
+            return new Dictionary(trainer.trainSamples());
+        } catch (ZstdException tooFew) {
+            return NONE;
+        }
+    }
+
+    private static ZstdDecompressCtx newDecompressor() {
+        return new ZstdDecompressCtx().setMagicless(true);
+    }
+
+    byte[] bytes() {
+        return bytes;
+    }
+
+    boolean isSameAs(Dictionary other) {
+        return Arrays.equals(bytes, other.bytes);
+    }
+
+    /** The caller closes it. */
+    synchronized ZstdCompressCtx newCompressor() {
+        ZstdCompressCtx compressor = new ZstdCompressCtx()
+                .setLevel(LEVEL)
+                .setMagicless(true)
+                .setDictID(false)
+                .setContentSize(false);
+        if (bytes.length == 0) {
+            return compressor;
+        }
+        if (forWriting == null) {
+            forWriting = new ZstdDictCompress(bytes, LEVEL);
+        }
+        return compressor.loadDict(forWriting);
+    }
+
+    /** The share of their size that these texts keep. */
+    double ratioOn(List<byte[]> texts) {
+        try (ZstdCompressCtx compressor = newCompressor()) {
+            return texts.stream().mapToDouble(text -> compressor.compress(text).length).sum()
+                    / texts.stream().mapToDouble(text -> text.length).sum();
+        }
+    }
+
+    byte[] decompress(byte[] packed, int from, int textBytes) throws IOException {
+        byte[] text = new byte[textBytes];
+        if (textBytes == 0) {
+            return text;
+        }
+        ZstdDecompressCtx decompressor = forReading == null ? WITHOUT.get() : WITH.get().loadDict(forReading);
+        try {
+            if (decompressor.decompressByteArray(text, 0, textBytes, packed, from, packed.length - from) != textBytes) {
+                throw new IOException("a text is shorter than its row says");
+            }
+        } catch (ZstdException damaged) {
+            throw new IOException("a text cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
+        }
+        return text;
+    }
+}

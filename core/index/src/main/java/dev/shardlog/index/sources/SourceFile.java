@@ -1,0 +1,176 @@
+package dev.shardlog.index.sources;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.RandomAccessInput;
+
+/**
+ * A segment's documents, in the order of their numbers in Lucene. Only the dictionaries are kept on the heap. The two tables
+ * are read through the page cache, and the records past it.
+ *
+ * <pre>
+ * | header | records | places | keys | summary | where the summary starts: 8 | footer |
+ *
+ * record    | row | dictionary's number: 1 | compressed text |
+ * places    for each record, and for the end of the last: | its start: 5 | its row's length: 3 |
+ * keys      a hash table with linear probing, 4 bytes a slot: | bits of the key's hash | document's number + 1 |
+ * summary   counts, the positions, and the dictionaries
+ * </pre>
+ */
+public final class SourceFile implements Closeable {
+    /** Leaves a slot enough bits of the hash. */
+    public static final int MOST_DOCUMENTS = 1 << 23;
+
+    static final String FORMAT = "shardlog sources";
+    static final int VERSION = 1;
+    static final int ROW_BITS = 24;
+
+    private final IndexInput in;
+    private final int documents;
+    private final long textBytes;
+    private final long placesAt;
+    private final long keysAt;
+    private final int slots;
+    private final int numberMask;
+    private final Map<Integer, Long> positions = new TreeMap<>();
+    private final List<Dictionary> dictionaries = new ArrayList<>();
+
+    /** Takes over the input. */
+    public SourceFile(IndexInput in) throws IOException {
+        this.in = in;
+        CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
+        in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
+        in.seek(in.readLong());
+        this.documents = in.readVInt();
+        this.textBytes = in.readVLong();
+        this.placesAt = in.readVLong();
+        this.keysAt = placesAt + (documents + 1L) * Long.BYTES;
+        this.slots = slotsFor(documents);
+        this.numberMask = numberMaskFor(documents);
+        for (int left = in.readVInt(); left > 0; left--) {
+            positions.put(in.readVInt(), in.readVLong());
+        }
+        for (int left = in.readVInt(); left > 0; left--) {
+            byte[] bytes = new byte[in.readVInt()];
+            in.readBytes(bytes, 0, bytes.length);
+            dictionaries.add(bytes.length == 0 ? Dictionary.NONE : new Dictionary(bytes));
+        }
+    }
+
+    static int slotsFor(int documents) {
+        return 2 * documents + 1;
+    }
+
+    static int numberMaskFor(int documents) {
+        return (Integer.highestOneBit(documents + 1) << 1) - 1;
+    }
+
+    static int firstSlot(long hash, int slots) {
+        return (int) ((hash >>> Integer.SIZE) * slots >>> Integer.SIZE);
+    }
+
+    public int documents() {
+        return documents;
+    }
+
+    /** Before compression. */
+    public long textBytes() {
+        return textBytes;
+    }
+
+    /** By shard. Each row reflects every write to its document below these. */
+    public Map<Integer, Long> positions() {
+        return positions;
+    }
+
+    public Reader newReader() throws IOException {
+        return new Reader(in.clone().randomAccessSlice(0, in.length()));
+    }
+
+    /** A record as it is stored. */
+    public static final class Entry {
+        final byte[] bytes;
+        final int rowBytes;
+        final Dictionary dictionary;
+
+        private Entry(byte[] bytes, int rowBytes, Dictionary dictionary) {
+            this.bytes = bytes;
+            this.rowBytes = rowBytes;
+            this.dictionary = dictionary;
+        }
+
+        public Row row() {
+            return new Row(Arrays.copyOf(bytes, rowBytes));
+        }
+
+        public byte[] text() throws IOException {
+            return dictionary.decompress(bytes, rowBytes + 1, new Row(bytes).textBytes());
+        }
+    }
+
+    /** Tells whether a document that may have a key does. */
+    public interface Candidate {
+        boolean isWanted(int doc) throws IOException;
+    }
+
+    /** For one thread. */
+    public final class Reader {
+        private final RandomAccessInput file;
+
+        private Reader(RandomAccessInput file) {
+            this.file = file;
+        }
+
+        /** The first document that is wanted, of the few whose keys have a hash like this one's; or -1. */
+        public int find(Key key, Candidate candidate) throws IOException {
+            int bits = (int) key.hash();
+            for (int slot = firstSlot(key.hash(), slots); ; slot = slot + 1 == slots ? 0 : slot + 1) {
+                int held = file.readInt(keysAt + (long) slot * Integer.BYTES);
+                if (held == 0) {
+                    return -1;
+                }
+                if (((held ^ bits) & ~numberMask) == 0 && candidate.isWanted((held & numberMask) - 1)) {
+                    return (held & numberMask) - 1;
+                }
+            }
+        }
+
+        public Row row(int doc) throws IOException {
+            long place = placeOf(doc);
+            return new Row(read(place >>> ROW_BITS, rowBytes(place)));
+        }
+
+        public Entry entry(int doc) throws IOException {
+            long place = placeOf(doc);
+            long start = place >>> ROW_BITS;
+            byte[] bytes = read(start, (int) ((placeOf(doc + 1) >>> ROW_BITS) - start));
+            return new Entry(bytes, rowBytes(place), dictionaries.get(bytes[rowBytes(place)]));
+        }
+
+        private long placeOf(int doc) throws IOException {
+            return file.readLong(placesAt + (long) doc * Long.BYTES);
+        }
+
+        private static int rowBytes(long place) {
+            return (int) place & ((1 << ROW_BITS) - 1);
+        }
+
+        private byte[] read(long start, int length) throws IOException {
+            byte[] bytes = new byte[length];
+            file.readBytes(start, bytes, 0, length);
+            return bytes;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        in.close();
+    }
+}
