@@ -3,47 +3,45 @@ package dev.shardlog.indexer;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
-import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
-import dev.shardlog.documents.writes.Document;
-import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.documents.writes.RejectionLog;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.index.store.Lookup;
-import dev.shardlog.index.store.RefreshBatch;
-import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.store.ShardDigest;
+import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Applies one partition's writes, on one lane. A document's present state is in {@code changed}, or else in the batch
- * that is being indexed, or else in Lucene, so any number of writes between two refreshes cost one Lucene update.
- */
-final class Applier implements Documents {
+/** Applies one partition's writes to its store, on one lane, and shows them after each round. */
+final class Applier {
     private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
+    /** For so many writes, a round installs another slice of a segment, so that merges keep up with any load. */
+    private static final int WRITES_PER_SLICE = 256;
 
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     record Work(int slot, LogSource.Slice slice, long stopAt) {}
+
+    /**
+     * @param full whether writes have to wait for a segment
+     * @param installing whether another round would install more
+     * @param installed whether this one has finished with a segment
+     */
+    record Standing(long[] searchable, long unfrozenBytes, boolean full, boolean installing, boolean installed) {}
 
     /**
      * @param waiting whether some shard waits for the metadata
@@ -53,7 +51,7 @@ final class Applier implements Documents {
      */
     record Progress(
             long[] positions,
-            long changedBytes,
+            Standing standing,
             boolean waiting,
             Command.@Nullable Put proposal,
             List<Integer> unreadable,
@@ -64,52 +62,56 @@ final class Applier implements Documents {
     private final Partition partition;
     private final IndexStore store;
     private final Mappings mappings;
-    private final long maxChangedBytes;
     private final long[] positions;
     private final List<Notes> notes;
-    private final DocumentCounts counts;
-    private final BatchWidth width;
-    private Map<String, RefreshBatch.Change> changed = new LinkedHashMap<>();
-    private Map<String, RefreshBatch.Change> indexing = Map.of();
-    private List<RefreshBatch.Purge> purges = new ArrayList<>();
-    private List<RefreshBatch.Purge> purging = List.of();
-    private long changedBytes;
-    private IndexSearcher view;
-    private Lookup lookup;
 
     private String lastFailure = "";
     private boolean waiting;
 
-    Applier(Partition partition, IndexStore store, Mappings mappings, long maxChangedBytes) throws IOException {
-        this(partition, store, mappings, maxChangedBytes, DocumentCounts.MOST_IN_PARTITION);
-    }
+    /** Whether a change of the store has failed half way. A checkpoint of that would apply some writes twice. */
+    private boolean torn;
 
-    Applier(Partition partition, IndexStore store, Mappings mappings, long maxChangedBytes, long maxDocuments)
-            throws IOException {
+    Applier(Partition partition, IndexStore store, Mappings mappings) {
         this.partition = partition;
         this.store = store;
         this.mappings = mappings;
-        this.maxChangedBytes = maxChangedBytes;
-        this.width = new BatchWidth(store.mostFieldsInMerge());
         this.positions = store.positions().clone();
         this.notes = IntStream.range(0, positions.length)
-                .mapToObj(slot -> new Notes(this, partition.shards().get(slot), positions[slot]))
+                .mapToObj(
+                        slot -> new Notes(store.documents(), partition.shards().get(slot), positions[slot]))
                 .toList();
-        this.view = store.acquire();
-        this.lookup = store.lookupIn(view);
-        this.counts = new DocumentCounts(view, partition.shards(), maxDocuments);
     }
 
-    /** Applies as much as the mappings in {@code state} and the memory budget allow. */
+    /** Runs a step that changes the store. If it fails, so does every later one. */
+    <T> T whole(IOSupplier<T> step) throws IOException {
+        requireWhole();
+        torn = true;
+        T result = step.get();
+        torn = false;
+        return result;
+    }
+
+    private void requireWhole() throws IOException {
+        if (torn || store.isDown()) {
+            throw new IOException("the partition is closed, or a change of it has failed");
+        }
+    }
+
+    /** Applies as much as the mappings in {@code state} and the store's memory allow, and installs some documents. */
     Progress apply(ClusterState state, List<Work> works, boolean proposes) throws IOException {
-        Effects effects = new Effects(this, mappings, state);
+        return whole(() -> applyAndShow(state, works, proposes));
+    }
+
+    private Progress applyAndShow(ClusterState state, List<Work> works, boolean proposes) throws IOException {
+        Effects effects = new Effects(store.documents(), mappings, state);
+        int writes = 0;
         waiting = false;
         lastFailure = "";
         List<RecentOutcomes.Run> runs = new ArrayList<>();
         List<Integer> unreadable = new ArrayList<>();
         int failed = 0;
         for (Work work : works) {
-            if (usedBytes() >= maxChangedBytes) {
+            if (store.isFull()) {
                 break;
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
@@ -121,15 +123,31 @@ final class Applier implements Documents {
             }
             if (!run.outcomes().isEmpty()) {
                 runs.add(run);
+                writes += run.outcomes().size();
             }
         }
+        Standing standing = show(1 + writes / WRITES_PER_SLICE);
         return new Progress(
-                positions.clone(), usedBytes(), waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
+                positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
     }
 
-    /** A batch with too many fields counts as full. */
-    private long usedBytes() {
-        return width.isFull() ? Math.max(changedBytes, maxChangedBytes) : changedBytes;
+    private Standing show(int slices) throws IOException {
+        int before = store.installing();
+        for (int slice = 0; slice < slices && store.installSome(); slice++) {
+            // Each call is one slice.
+        }
+        store.publish(positions);
+        int left = store.installing();
+        return new Standing(store.searchable(), store.unfrozenBytes(), store.isFull(), left > 0, left < before);
+    }
+
+    /** Takes over the reference to a segment, which the next rounds install. */
+    Done install(StoredSegment segment) throws IOException {
+        return whole(() -> {
+            store.install(segment);
+            store.publish(positions);
+            return Done.DONE;
+        });
     }
 
     private int apply(Effects.ShardEffects effects, Work work, boolean proposes, List<Outcome> outcomes)
@@ -143,7 +161,7 @@ final class Applier implements Documents {
             if (record.position() < positions[slot]) {
                 continue;
             }
-            if (record.position() >= work.stopAt() || usedBytes() >= maxChangedBytes) {
+            if (record.position() >= work.stopAt() || store.isFull()) {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
@@ -166,116 +184,48 @@ final class Applier implements Documents {
         return failed;
     }
 
-    @Override
-    public void put(int shard, Mapping mapping, String id, @Nullable Document now, boolean existed) {
-        String key = Schema.scoped(mapping.index(), id);
-        RefreshBatch.Change earlier = changed.get(key);
-        RefreshBatch.Change change =
-                new RefreshBatch.Change(shard, mapping, now, earlier != null ? earlier.replaces() : existed);
-        changed.put(key, change);
-        if (now != null) {
-            width.add(mapping, now.source().length);
-        }
-        counts.add(shard, mapping.index(), now != null, existed);
-        changedBytes += change.bytes() - (earlier == null ? 0 : earlier.bytes());
-    }
-
-    @Override
-    public boolean isFull(int shard) {
-        return counts.isFull(shard);
-    }
-
-    @Override
-    public void purge(int shard, String scope, long beforeMicros) throws IOException {
-        if (beforeMicros == EVERYTHING) {
-            counts.drop(
-                    shard,
-                    scope,
-                    view,
-                    Stream.concat(indexing.values().stream(), changed.values().stream())
-                            .toList());
-        }
-        purges.add(new RefreshBatch.Purge(shard, scope, beforeMicros));
-    }
-
     /** Reads a document of the index that has this name at the shard's present position. */
     IndexerMessages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
+        requireWhole();
         String scope = notes.get(slot).scopeOf(name);
         return scope == null
                 ? new IndexerMessages.Found(false, null, positions[slot])
-                : new IndexerMessages.Found(mappings.find(state, scope) != null, find(scope, id), positions[slot]);
+                : new IndexerMessages.Found(
+                        mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
     }
 
     /** Known only for the writes of requests that have an idempotency key. */
     Outcome notedOutcome(int slot, long position) throws IOException {
+        requireWhole();
         return notes.get(slot).outcomeAt(position);
     }
 
     /** A shard's rejections, without those that the log has left behind. */
     RejectionLog rejections(int slot, long head) throws IOException {
-        RejectionLog log = notes.get(slot).rejections();
-        log.trim(head);
-        return log;
-    }
-
-    @Override
-    public @Nullable Document find(String index, String id) throws IOException {
-        String key = Schema.scoped(index, id);
-        RefreshBatch.Change change = changed.get(key);
-        return change != null ? change.document() : findIndexed(key);
-    }
-
-    private @Nullable Document findIndexed(String key) throws IOException {
-        RefreshBatch.Change change = indexing.get(key);
-        return change != null ? change.document() : lookup.find(key);
+        return whole(() -> {
+            RejectionLog log = notes.get(slot).rejections();
+            log.trim(head);
+            return log;
+        });
     }
 
     long position(int slot) {
         return positions[slot];
     }
 
-    /** Hands over the changes so far. They stay readable here until {@link #forgetIndexed}. */
-    RefreshBatch freeze() {
-        Invariants.require(indexing.isEmpty(), "one batch is indexed at a time");
-        notes.forEach(Notes::save);
-        indexing = changed;
-        changed = LinkedHashMap.newLinkedHashMap(indexing.size());
-        changedBytes = 0;
-        purging = purges;
-        purges = new ArrayList<>();
-        return new RefreshBatch(indexing, purging, positions.clone(), width.take());
-    }
-
-    /** Moves to the view of Lucene that holds the frozen batch. The caller releases the view before. */
-    IndexSearcher forgetIndexed() throws IOException {
-        IndexSearcher previous = renewView();
-        indexing = Map.of();
-        purging = List.of();
-        return previous;
-    }
-
-    /** Lets go of segments that have been merged. No batch may have been written since the last view. */
-    IndexSearcher renewView() throws IOException {
-        IndexSearcher previous = view;
-        view = store.acquire();
-        lookup = store.lookupIn(view);
-        return previous;
+    /** Captures all that has been applied. The result writes it as a checkpoint, on another lane. */
+    Callable<IndexStore.Pin> capture() throws IOException {
+        return whole(() -> {
+            for (Notes each : notes) {
+                each.save();
+            }
+            return store.capture();
+        });
     }
 
     /** Captures a shard as it is now, for hashing on another lane. */
     ShardDigest capture(int slot) throws IOException {
-        int shard = partition.shards().get(slot);
-        Map<String, RefreshBatch.Change> newer = new HashMap<>(indexing);
-        newer.putAll(changed);
-        newer.values().removeIf(change -> change.shard() != shard);
-        Set<String> leftOut = new HashSet<>(List.of(Notes.INDEX));
-        Stream.concat(purging.stream(), purges.stream())
-                .filter(purge -> purge.shard() == shard)
-                .forEach(purge -> leftOut.add(purge.scope()));
-        return new ShardDigest(shard, store.acquire(), newer, leftOut);
-    }
-
-    void close() throws IOException {
-        IndexStore.release(view);
+        requireWhole();
+        return store.digest(partition.shards().get(slot));
     }
 }

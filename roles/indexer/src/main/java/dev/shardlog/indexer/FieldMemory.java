@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The heap that a node's Lucene fields may take, which grows with fields times segments and not with documents. A batch is
- * indexed only if its fields fit. While one does not, every replica {@linkplain IndexStore#compact compacts}. It lives on the loop.
+ * indexed only if its fields fit. While one does not, every replica {@linkplain IndexStore#nextCompaction compacts}. It lives on the loop.
  */
 final class FieldMemory {
     /** Measured with references of 8 bytes, as the indexer's collector has them. */

@@ -29,7 +29,7 @@ record FileGuard(IndexStore store, Consumer<Exception> end) {
                 boolean ofFiles = trouble instanceof IOException
                         || trouble instanceof UncheckedIOException
                         || trouble instanceof AlreadyClosedException
-                        || (trouble instanceof IllegalStateException && down);
+                        || down;
                 if (!ofFiles) {
                     throw trouble;
                 }

@@ -53,7 +53,9 @@ final class HostedPartition {
         this.partition = partition;
         this.bufferBytes = bufferBytes;
         this.lanes = new Replica.Lanes(
-                around.loop().worker("apply-" + partition.id()), around.loop().worker("index-" + partition.id()));
+                around.loop().worker("apply-" + partition.id()),
+                around.loop().worker("index-" + partition.id()),
+                SegmentJobs.Lanes.of(around.loop(), partition.id()));
         this.snapshots = new Snapshots(around, partition);
         this.scrubber = new SnapshotScrubber(around, partition);
     }

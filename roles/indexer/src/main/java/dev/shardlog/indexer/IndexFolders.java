@@ -4,7 +4,6 @@ import dev.shardlog.index.store.IndexFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
-import org.apache.lucene.index.MergeScheduler;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 
@@ -26,10 +25,6 @@ public interface IndexFolders {
     /** How much more the folders can hold. */
     default long freeBytes() throws IOException {
         return Long.MAX_VALUE;
-    }
-
-    default MergeScheduler newMergeScheduler() {
-        return new Merges();
     }
 
     /** Folders that are empty each time they are opened, and go with the last reference to them. */

@@ -79,6 +79,7 @@ public final class Indexer {
                 tuning,
                 new Mappings(),
                 loop.worker("chores"),
+                loop.worker("wide-merges"),
                 rejected);
         this.presence = presence;
         this.hosted = new HostedPartitions(around);

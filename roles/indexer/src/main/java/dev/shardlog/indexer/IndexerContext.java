@@ -13,6 +13,7 @@ import org.slf4j.Logger;
  * What the parts of one indexer share.
  *
  * @param chores the lane for slow work that nothing urgent waits for: packing snapshots, hashing shards and scrubbing
+ * @param wideMerges the lane on which merges of very many fields take turns, since the heap has room for one
  * @param rejected hears of writes that could not be applied
  */
 record IndexerContext(
@@ -28,4 +29,5 @@ record IndexerContext(
         IndexerTuning tuning,
         Mappings mappings,
         Worker chores,
+        Worker wideMerges,
         Logger rejected) {}

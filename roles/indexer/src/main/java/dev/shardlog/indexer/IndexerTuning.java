@@ -7,12 +7,12 @@ import java.time.Duration;
  * An indexer's sizes and periods.
  *
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
- * @param bufferBytes the budget for each of: pages not yet applied, changed documents, documents being indexed, and
- *     drafts of segments
+ * @param bufferBytes the budget for each of: pages not yet applied, pending documents, and those being indexed
  * @param cacheBytes the budget for checked pages of Lucene's files
  * @param packBytes the size of a snapshot's objects
  * @param searchBytes the budget for all the searches that are queued or running
  * @param fieldBytes the {@link FieldMemory}. It is the most that the heap could bear, and ordinary indexes use little of it
+ * @param changedBytes the budget for the rows of documents that have changed since they were indexed
  */
 public record IndexerTuning(
         Duration refreshPeriod,
@@ -21,10 +21,16 @@ public record IndexerTuning(
         int searchLanes,
         int packBytes,
         long searchBytes,
-        long fieldBytes) {
+        long fieldBytes,
+        long changedBytes) {
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
-        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30);
+        this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30, 4 * bufferBytes);
+    }
+
+    /** The budget for changed rows, of a partition that has so much of {@link #bufferBytes}. */
+    long changedBytes(long share) {
+        return (long) ((double) changedBytes * share / bufferBytes);
     }
 
     /** @param aimBytes the size that the collector tries to keep the heap under */
@@ -36,6 +42,7 @@ public record IndexerTuning(
                 Math.clamp(cores / 2, 2, 16),
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
-                heapBytes * 7 / 10);
+                heapBytes * 7 / 10,
+                aimBytes / 3);
     }
 }

@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -20,12 +21,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,10 @@ final class Recovery {
     private final Worker lane;
     private final long bufferBytes;
     private final Consumer<String> progress;
+
+    /** Only the lane draws from it. */
+    private final SplittableRandom seeds;
+
     private int localAttempts;
     private @Nullable Miss miss;
 
@@ -81,6 +86,7 @@ final class Recovery {
         this.lane = lane;
         this.bufferBytes = bufferBytes;
         this.progress = progress;
+        this.seeds = new SplittableRandom(loop.random().nextLong());
         this.localAttempts = tryLocal ? LOCAL_ATTEMPTS : 0;
     }
 
@@ -120,7 +126,7 @@ final class Recovery {
         }
         return onFiles(() -> {
                     CheckedFolder files = folder();
-                    return DirectoryReader.indexExists(files)
+                    return IndexStore.exists(files)
                             ? Optional.of(open(verified(files, state), state, null))
                             : Optional.<Opened>empty();
                 })
@@ -149,7 +155,6 @@ final class Recovery {
                 .thenCompose(whole -> !whole
                         ? completedFuture(local)
                         : onFiles(() -> {
-                                    local.applier().close();
                                     local.store().close();
                                     return Done.DONE;
                                 })
@@ -214,7 +219,6 @@ final class Recovery {
             throw Snapshot.unusable("snapshot " + snapshot.manifest() + " does not open: " + trouble);
         }
         if (!Arrays.equals(opened.store().positions(), snapshot.positions())) {
-            opened.applier().close();
             opened.store().close();
             throw Snapshot.unusable(snapshot.manifest() + " is the manifest of another snapshot");
         }
@@ -255,33 +259,33 @@ final class Recovery {
     }
 
     private CheckedFolder verified(CheckedFolder files, ClusterState state) throws IOException {
-        IndexStore.verify(files, state.settings().id(), partition);
+        IndexStore.verify(files, state.settings().id(), partition.shards());
         return files;
     }
 
     private Opened open(CheckedFolder files, ClusterState state, @Nullable String passedOver) throws IOException {
-        IndexStore store = null;
         try {
-            store = new IndexStore(
-                    files,
-                    state.settings().id(),
-                    partition,
-                    around.folders().newMergeScheduler(),
-                    around.ties(),
-                    bufferBytes,
-                    around.fields().mostFieldsInMerge());
-            return new Opened(store, new Applier(partition, store, around.mappings(), bufferBytes), passedOver);
+            IndexStore store = IndexStore.open(files, options(state));
+            return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
         } catch (IOException | RuntimeException trouble) {
-            // An open writer would keep its lock, and every later attempt would fail on that.
-            if (store != null) {
-                store.close();
-            }
             IOException damage = files.damage();
             if (damage != null) {
                 throw damage;
             }
             throw trouble;
         }
+    }
+
+    private StoreOptions options(ClusterState state) {
+        return new StoreOptions(
+                state.settings().id(),
+                partition.shards(),
+                scope -> around.mappings().find(state, scope),
+                seeds.nextLong(),
+                2 * bufferBytes,
+                around.tuning().changedBytes(bufferBytes),
+                around.fields().mostFieldsInMerge(),
+                StoreOptions.MOST_DOCUMENTS);
     }
 
     /** Files that are sound one by one, but do not belong together, can make Lucene throw anything. */

@@ -5,10 +5,11 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.index.store.RefreshBatch;
+import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Printable;
 import dev.shardlog.runtime.Trigger;
@@ -21,21 +22,18 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.lucene.search.IndexSearcher;
+import java.util.stream.Stream;
 
 /**
- * An open copy of one partition. Applying and indexing have a lane each, so a get never waits for a refresh. For each
- * shard, {@code committed <= searchable <= applied}.
+ * An open copy of one partition. Applying has a lane of its own, so a get never waits for a segment. For each shard, neither
+ * {@code committed} nor {@code searchable} is past {@code applied}.
  */
 final class Replica {
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
-    private static final Duration ROOM_RETRY = Duration.ofMillis(200);
-    private static final int REFUSALS_TO_REPORT = 50;
     private static final int MAX_QUEUED_GETS = 4096;
-    private static final int FORGOTTEN_FIELDS = 30_000;
 
     /** The lanes of a partition, which outlive its replicas. */
-    record Lanes(Worker apply, Worker index) {}
+    record Lanes(Worker apply, Worker index, SegmentJobs.Lanes jobs) {}
 
     /** Hears, once, that the replica is of no more use, and whether its files are too old to open again. */
     interface Ending {
@@ -48,10 +46,8 @@ final class Replica {
     private final Lanes lanes;
     private final IndexStore store;
     private final FileGuard guard;
-    private final FieldMemory.Share fields;
+    private final SegmentJobs jobs;
     private final Applier applier;
-    private final long bufferBytes;
-    private final int mostForgottenFields;
     private final Ending ending;
     private final Feeds feeds;
     private final Waiters waiters;
@@ -59,18 +55,19 @@ final class Replica {
     private final RecentOutcomes outcomes;
     private final RejectionReader rejections;
     private final Trigger applySoon;
-    private final Trigger refreshSoon;
     private final long[] demanded;
     private long[] applied;
     private long[] searchable;
     private long[] committed;
-    private long changedBytes;
     private long failedWrites;
     private int queuedGets;
     private boolean applying;
     private boolean extendingMapping;
-    private boolean refreshing;
-    private boolean refreshDue;
+    private boolean full;
+
+    /** Whether the store has work for a round that has no writes. The first finds out. */
+    private boolean installing = true;
+
     private boolean closed;
 
     Replica(
@@ -87,25 +84,18 @@ final class Replica {
         this.lanes = lanes;
         this.store = store;
         this.applier = applier;
-        this.fields = around.fields().shareOf(store);
-        this.bufferBytes = bufferBytes;
-        // By chance, so that a partition's replicas seldom close at the same time.
-        this.mostForgottenFields = FORGOTTEN_FIELDS + loop.random().nextInt(3 * FORGOTTEN_FIELDS);
         this.ending = ending;
         this.guard = new FileGuard(store, trouble -> around.loop().execute(() -> end(trouble.toString(), false)));
         this.applied = store.positions();
-        this.searchable = applied;
+        this.searchable = store.searchable();
         this.committed = applied;
-        this.demanded = applied.clone();
+        this.demanded = searchable.clone();
         this.waiters = new Waiters(loop, around.name());
         this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
-        this.refreshSoon = new Trigger(loop, around.tuning().refreshPeriod(), () -> {
-            refreshDue = true;
-            refresh();
-        });
+        this.jobs = new SegmentJobs(around, this, applier, lanes.jobs(), bufferBytes);
         this.feeds = new Feeds(
                 loop,
                 around.log(),
@@ -116,25 +106,24 @@ final class Replica {
         for (int slot = 0; slot < applied.length; slot++) {
             feeds.read(slot, applied[slot]);
         }
+        applySoon.request();
     }
 
     void tick() {
         lag.update(searchable);
         waiters.check(closed);
-        if (!closed && !refreshing && around.fields().isShort()) {
-            refreshing = true;
-            step(lanes.index(), done(store::compact), started -> moveView(applier::renewView, this::endRefresh));
-        }
+        jobs.planMerges();
     }
 
     private void apply() {
-        if (closed || applying || changedBytes >= bufferBytes) {
+        if (closed || applying) {
             return;
         }
-        List<Applier.Work> works = feeds.work(applied);
-        if (works.isEmpty()) {
+        List<Applier.Work> works = full ? List.of() : feeds.work(applied);
+        if (works.isEmpty() && !installing) {
             return;
         }
+        installing = false;
         applying = true;
         ClusterState state = around.metadata().state();
         boolean proposes = !extendingMapping;
@@ -142,20 +131,23 @@ final class Replica {
             applying = false;
             boolean moved = !Arrays.equals(applied, progress.positions());
             applied = progress.positions();
-            changedBytes = progress.changedBytes();
+            Applier.Standing standing = progress.standing();
+            searchable = standing.searchable();
+            full = standing.full();
+            installing |= standing.installing();
             noteFailures(progress);
             outcomes.add(progress.outcomes());
             feeds.advance(works, progress);
             waiters.check(false);
-            if (moved) {
-                refreshSoon.request();
-                refresh();
+            jobs.update(standing, isAwaited());
+            if (standing.installed()) {
+                lag.update(searchable);
             }
             if (progress.proposal() != null) {
                 extendMapping(progress.proposal());
             }
             // Shards that wait for a mapping are tried again when it is settled, or when others have work.
-            if (moved || !progress.waiting() || !extendingMapping) {
+            if (moved || installing || !progress.waiting() || !extendingMapping) {
                 applySoon.request();
             }
         });
@@ -187,54 +179,22 @@ final class Replica {
                 failure -> loop.schedule(MAPPING_RETRY, resume));
     }
 
-    private void refresh() {
-        boolean awaited = !Positions.reach(searchable, demanded) && Positions.reach(applied, demanded);
-        boolean wanted = refreshDue || awaited || changedBytes >= bufferBytes / 2;
-        if (closed || refreshing || !wanted || Arrays.equals(applied, searchable)) {
-            return;
-        }
-        refreshing = true;
-        refreshDue = false;
-        step(lanes.apply(), applier::freeze, batch -> {
-            changedBytes = 0;
+    /** Whether a search waits for nothing but pending documents. */
+    private boolean isAwaited() {
+        return !Positions.reach(searchable, demanded) && Positions.reach(applied, demanded);
+    }
+
+    /** Takes over the reference to a segment, and goes on once the store has it. */
+    void install(StoredSegment segment, Runnable then) {
+        onApplyLane(() -> applier.install(segment), queued -> {
+            installing = true;
             applySoon.request();
-            index(batch);
+            then.run();
         });
     }
 
-    private void index(RefreshBatch batch) {
-        if (closed) {
-            return;
-        }
-        if (!fields.reserve(batch.fields())) {
-            Runnable later = () -> loop.schedule(ROOM_RETRY, () -> index(batch));
-            step(lanes.index(), done(store::compact), started -> moveView(applier::renewView, later));
-            return;
-        }
-        step(lanes.index(), done(() -> store.write(batch)), written -> {
-            fields.release();
-            searchable = batch.positions();
-            tick();
-            moveView(applier::forgetIndexed, this::endRefresh);
-        });
-    }
-
-    private void moveView(Callable<IndexSearcher> move, Runnable next) {
-        step(lanes.apply(), move, previous -> {
-            // This closes and deletes files, which gets should not wait for.
-            loop.detach(run(lanes.index(), done(() -> IndexStore.release(previous))));
-            next.run();
-        });
-    }
-
-    private void endRefresh() {
-        refreshing = false;
-        refresh();
-    }
-
-    /** Whether a batch has long found no room for its fields. */
     boolean lacksMemory() {
-        return fields.refusals() >= REFUSALS_TO_REPORT;
+        return jobs.lacksMemory();
     }
 
     CompletableFuture<IndexerMessages.Found> get(IndexerMessages.GetDocument get) {
@@ -289,7 +249,7 @@ final class Replica {
     CompletableFuture<Done> awaitSearchable(long[] floors) {
         if (!Positions.reach(demanded, floors)) {
             Arrays.setAll(demanded, slot -> Math.max(demanded[slot], floors[slot]));
-            refresh();
+            jobs.awaited(isAwaited());
         }
         return waiters.until(() -> Positions.reach(searchable, floors));
     }
@@ -314,24 +274,21 @@ final class Replica {
                 .thenCompose(captured -> run(around.chores(), captured::compute));
     }
 
-    /** Makes what is searchable the state that a restart begins from. */
+    /** Makes what has been applied the state that a restart begins from. */
     CompletableFuture<long[]> commit() {
-        return run(lanes.index(), store::commit).thenApply(positions -> {
-            loop.detach(run(lanes.index(), store::forgottenFields).thenAccept(forgotten -> {
-                if (forgotten > mostForgottenFields) {
-                    end("to free the memory of " + forgotten + " fields of deleted indexes", false);
-                }
-            }));
-            committed = positions;
-            return positions;
+        return pin().thenApply(pin -> {
+            unpin(pin);
+            return pin.positions();
         });
     }
 
     CompletableFuture<IndexStore.Pin> pin() {
-        return run(lanes.index(), store::pin).thenApply(pin -> {
-            committed = pin.positions();
-            return pin;
-        });
+        return run(lanes.apply(), () -> applier.capture())
+                .thenCompose(captured -> run(lanes.index(), captured))
+                .thenApply(pin -> {
+                    committed = pin.positions();
+                    return pin;
+                });
     }
 
     void unpin(IndexStore.Pin pin) {
@@ -361,12 +318,19 @@ final class Replica {
     /** Completes when nothing uses the folder any more. */
     CompletableFuture<Done> close() {
         closed = true;
-        fields.close();
+        jobs.close();
         feeds.close();
         waiters.check(true);
-        return run(lanes.apply(), done(applier::close))
-                .handle((released, error) -> Done.DONE)
-                .thenCompose(released -> lanes.index().run(done(store::close)));
+        return lanes.apply()
+                .run(done(store::close))
+                .thenCompose(down -> Futures.all(Stream.of(
+                                List.of(lanes.index()),
+                                lanes.jobs().refresh(),
+                                lanes.jobs().merge())
+                        .flatMap(List::stream)
+                        .map(lane -> lane.run(() -> Done.DONE))
+                        .toList()))
+                .thenApply(idle -> Done.DONE);
     }
 
     private void end(String reason, boolean tooOld) {
@@ -379,8 +343,12 @@ final class Replica {
         return Collections.binarySearch(partition.shards(), shard);
     }
 
+    <T> void onApplyLane(Callable<T> task, Consumer<T> next) {
+        step(lanes.apply(), task, next);
+    }
+
     /** A step of the pipeline, which cannot go on if it fails. */
-    private <T> void step(Worker lane, Callable<T> task, Consumer<T> next) {
+    <T> void step(Worker lane, Callable<T> task, Consumer<T> next) {
         loop.when(
                 run(lane, task),
                 value -> {

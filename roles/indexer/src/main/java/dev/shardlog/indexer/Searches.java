@@ -82,19 +82,21 @@ final class Searches {
     }
 
     private static <T> T runOn(List<IndexStore> stores, Job<T> job, Budget budget) throws IOException {
-        List<IndexSearcher> views = new ArrayList<>();
+        List<dev.shardlog.index.columns.View> views = new ArrayList<>();
         try {
             for (IndexStore store : stores) {
                 views.add(store.acquire());
             }
-            IndexReader[] readers =
-                    views.stream().map(IndexSearcher::getIndexReader).toArray(IndexReader[]::new);
+            IndexReader[] readers = views.stream()
+                    .flatMap(view -> view.leaves().stream())
+                    .map(leaf -> leaf.current())
+                    .toArray(IndexReader[]::new);
             try (MultiReader all = new MultiReader(readers, false)) {
                 return refusing(job, all, budget);
             }
         } finally {
-            for (IndexSearcher view : views) {
-                IndexStore.release(view);
+            for (var view : views) {
+                view.close();
             }
         }
     }

@@ -1,15 +1,15 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.SegmentReader;
-import org.apache.lucene.search.IndexSearcher;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * Checks a replica's segments against their checksums, one after another, for as long as it is open. So damage to bytes
@@ -44,29 +44,27 @@ final class SegmentScrubber {
 
     /** Returns how many bytes it has read. */
     private long checkNext() throws IOException {
-        IndexSearcher view = replica.store().acquire();
+        if (replica.store().isDown()) {
+            throw new IOException("the partition is closed");
+        }
+        List<StoredSegment> segments = replica.store().segments();
         try {
             if (unchecked.isEmpty()) {
-                view.getLeafContexts()
-                        .forEach(leaf -> unchecked.add(segmentOf(leaf).getSegmentName()));
+                segments.forEach(segment -> unchecked.add(segment.id()));
             }
-            for (String name = unchecked.poll(); name != null; name = unchecked.poll()) {
-                for (LeafReaderContext leaf : view.getLeafContexts()) {
-                    if (segmentOf(leaf).getSegmentName().equals(name)) {
-                        for (String file : segmentOf(leaf).getSegmentInfo().files()) {
-                            replica.store().folder().verify(file);
+            for (String id = unchecked.poll(); id != null; id = unchecked.poll()) {
+                for (StoredSegment segment : segments) {
+                    if (segment.id().equals(id)) {
+                        for (IndexFiles.Identity file : segment.files()) {
+                            replica.store().folder().verify(file.name());
                         }
-                        return segmentOf(leaf).getSegmentInfo().sizeInBytes();
+                        return segment.bytes();
                     }
                 }
             }
             return 0;
         } finally {
-            IndexStore.release(view);
+            IOUtils.applyToAll(segments, StoredSegment::release);
         }
-    }
-
-    private static SegmentReader segmentOf(LeafReaderContext leaf) {
-        return (SegmentReader) leaf.reader();
     }
 }

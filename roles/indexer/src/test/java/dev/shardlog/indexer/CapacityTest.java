@@ -7,10 +7,7 @@ import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Capacity;
 import dev.shardlog.documents.mapping.Mappings;
-import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.files.PageCache;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
@@ -23,9 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
@@ -105,16 +99,14 @@ class CapacityTest {
         }
         rig.awaitCleanup();
 
-        try (DirectoryReader reader =
-                DirectoryReader.open(rig.disks.get("indexer-1").open(0))) {
-            assertThat(FieldInfos.getMergedFieldInfos(reader).size()).isLessThan(20 * 75);
-        }
+        assertThat(rig.conditions.get("indexer-1").figures().get("segment_fields"))
+                .isLessThan(20 * 75);
         assertThat(rig.count("kept", "{\"bool\":{\"filter\":[{\"match\":{\"t\":\"oak\"}},{\"term\":{\"n\":1}}]}}"))
                 .isEqualTo(600);
     }
 
     @Test
-    void aFullShardRefusesNewDocumentsUntilSomeAreDeletedWheneverItRefreshes() throws IOException {
+    void aFullShardRefusesNewDocumentsUntilSomeAreDeletedWheneverItRefreshes() throws Exception {
         Rig rig = new Rig(1, 1, 1);
         Mappings mappings = new Mappings();
         List.of("a", "b").forEach(index -> rig.commit(mappings.extend(rig.state, index, Map.of())));
@@ -131,15 +123,18 @@ class CapacityTest {
                 Write.upsert("b", "2", "{}"),
                 Write.upsert("b", "refused", "{}"));
         for (int restartAt = 0; restartAt < writes.size(); restartAt++) {
-            CheckedFolder folder = new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20));
-            IndexStore store = new IndexStore(
-                    folder, "test", partition, new SerialMergeScheduler(), new TieHashes(), 1 << 20, 1 << 20);
-            Applier applier = new Applier(partition, store, mappings, 1 << 20, 2);
+            ByteBuffersDirectory disk = new ByteBuffersDirectory();
+            IndexStore store = Stores.open(rig, disk, 2);
+            Applier applier = new Applier(partition, store, mappings);
             for (int position = 0; position < writes.size(); position++) {
+                if (position == restartAt / 2) {
+                    Stores.refresh(store, applier, rig);
+                }
                 if (position == restartAt) {
-                    store.write(applier.freeze());
-                    applier.close();
-                    applier = new Applier(partition, store, mappings, 1 << 20, 2);
+                    applier.capture().call();
+                    store.close();
+                    store = Stores.open(rig, disk, 2);
+                    applier = new Applier(partition, store, mappings);
                 }
                 List<LogRecord> next = List.of(new LogRecord(position, 0, writes.get(position)));
                 Applier.Work work = new Applier.Work(0, new LogSource.Slice(position + 1, () -> next), Long.MAX_VALUE);
@@ -147,7 +142,6 @@ class CapacityTest {
                         .as("position %d after a restart at %d", position, restartAt)
                         .isEqualTo(writes.get(position).id().equals("refused") ? 1 : 0);
             }
-            applier.close();
             store.close();
         }
     }

@@ -64,22 +64,18 @@ class FieldMemoryTest {
     }
 
     @Test
-    void aReplicaOpensItsFilesAgainToForgetTheFieldsOfDeletedIndexes() {
+    void theFieldsOfDeletedIndexesAreForgotten() {
         Rig rig = start(1, 1 << 30);
-        rig.appendAll(List.of(Write.upsert("kept", "a", "{}")));
-        boolean reopened = false;
-        for (int night = 0; night < 14 && !reopened; night++) {
+        for (int night = 0; night < 14; night++) {
+            rig.appendAll(List.of(Write.upsert("kept", "a" + night, "{}")));
+            rig.refresh("kept");
             rig.appendAll(writes(0, 1, "a", 5_000));
             rig.refresh("t-0");
             rig.await(rig.indexes.delete("t-0", false));
-            for (int tick = 0; tick < 30; tick++) {
-                rig.world.runFor(Duration.ofMillis(200));
-                reopened |= note(rig).toString().contains("fields of deleted indexes");
-            }
+            rig.world.runFor(Duration.ofSeconds(6));
+            assertThat(note(rig).figures().get("segment_fields")).isLessThan(100);
         }
-        assertThat(reopened).isTrue();
-        rig.awaitReady();
-        assertThat(rig.count("kept", ALL)).isEqualTo(1);
+        assertThat(rig.count("kept", ALL)).isEqualTo(14);
     }
 
     private Condition note(Rig rig) {
@@ -95,7 +91,7 @@ class FieldMemoryTest {
     }
 
     private static IndexerTuning tuning(long fieldBytes) {
-        return new IndexerTuning(Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, fieldBytes);
+        return new IndexerTuning(Duration.ofMillis(1500), 4 << 20, 1 << 20, 2, 1 << 20, 256 << 20, fieldBytes, 1 << 30);
     }
 
     /** Each string is two Lucene fields. */

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import org.apache.lucene.index.MergeScheduler;
-import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.ByteBuffersDirectory;
@@ -21,7 +19,7 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.NoLockFactory;
 
-/** An indexer's disk, in memory. Merges run in line, so nothing outlives a simulated kill. */
+/** An indexer's disk, in memory. */
 final class MemoryFolders implements IndexFolders {
     final Map<Integer, Directory> folders = new TreeMap<>();
 
@@ -40,11 +38,6 @@ final class MemoryFolders implements IndexFolders {
         contents.put(name, bytes);
         ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         return new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(buffer)), name);
-    }
-
-    @Override
-    public MergeScheduler newMergeScheduler() {
-        return new SerialMergeScheduler();
     }
 
     /** A copy in which each file is lost, cut short or has a flipped bit with the given chance. */

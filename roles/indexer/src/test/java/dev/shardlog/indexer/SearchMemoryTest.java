@@ -41,7 +41,8 @@ class SearchMemoryTest {
     private SearchClient client;
 
     private void start(long gatewayBytes, long indexerBytes, Network network) {
-        rig.tuning = new IndexerTuning(Duration.ofMillis(500), 64 << 20, 1 << 20, 2, 8 << 20, indexerBytes, 1 << 30);
+        rig.tuning = new IndexerTuning(
+                Duration.ofMillis(500), 64 << 20, 1 << 20, 2, 8 << 20, indexerBytes, 1 << 30, 1 << 30);
         client = new SearchClient(
                 gateway,
                 network,

@@ -4,17 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.documents.mapping.Mappings;
-import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Write;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +33,7 @@ class UpgradeTest {
             rig.restart("indexer-" + replica, new MemoryFolders());
             rig.world.runFor(Duration.ofSeconds(4));
             rig.nodes.get("indexer-" + replica).kill();
-            forgetLineage(rig.disks.get("indexer-" + replica));
+            Stores.rewriteAsOldRelease(rig, rig.disks.get("indexer-" + replica).open(0));
         }
         log.replaceAll(old -> record(old.position(), "{}"));
         log.add(record(log.size(), "{}"));
@@ -72,7 +68,7 @@ class UpgradeTest {
         }
         rig.awaitCleanup();
         rig.nodes.get("indexer-1").kill();
-        forgetLineage(rig.disks.get("indexer-1"));
+        Stores.rewriteAsOldRelease(rig, rig.disks.get("indexer-1").open(0));
         rig.unreadablePosition = 100;
 
         rig.restart("indexer-1", rig.disks.get("indexer-1"));
@@ -83,18 +79,5 @@ class UpgradeTest {
 
     private static LogRecord record(long position, String json) {
         return new LogRecord(position, 0, Write.upsert("shop", "id-" + position, json), LogRecord.FIRST_RULES);
-    }
-
-    private static void forgetLineage(MemoryFolders disk) throws IOException {
-        var folder = disk.open(0);
-        if (List.of(folder.listAll()).contains(IndexWriter.WRITE_LOCK_NAME)) {
-            folder.deleteFile(IndexWriter.WRITE_LOCK_NAME);
-        }
-        try (IndexWriter writer = new IndexWriter(folder, new IndexWriterConfig())) {
-            Map<String, String> data = new HashMap<>();
-            writer.getLiveCommitData().forEach(entry -> data.put(entry.getKey(), entry.getValue()));
-            assertThat(data.remove("lineage")).isEqualTo(IndexStore.FROM_LOG);
-            writer.setLiveCommitData(data.entrySet());
-        }
     }
 }

@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.apache.lucene.index.MergeScheduler;
-import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.store.BaseDirectory;
 import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersIndexInput;
@@ -29,7 +27,7 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /**
  * Lucene's folders on a {@link SimDisk}, so that an indexer's files are torn, lost and damaged as any others are. A
- * file reaches the disk when it is closed, and a reader keeps the bytes that it found. Merges run in line.
+ * file reaches the disk when it is closed, and a reader keeps the bytes that it found.
  */
 final class SimFolders implements IndexFolders {
     private final SimDisk disk;
@@ -41,11 +39,6 @@ final class SimFolders implements IndexFolders {
     @Override
     public Directory open(int partition) {
         return new Folder(partition + "/");
-    }
-
-    @Override
-    public MergeScheduler newMergeScheduler() {
-        return new SerialMergeScheduler();
     }
 
     @Override

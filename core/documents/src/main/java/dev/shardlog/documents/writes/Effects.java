@@ -214,7 +214,8 @@ public final class Effects {
                 StoredDocument same = requireNonNull(old);
                 return turn.outcome(Outcome.Kind.NOOP, same.version(), same.seqNo(), requireNonNull(source));
             }
-            documents.put(notes.shard(), mapping, write.id(), new Document(write.id(), version, position, edit.source()));
+            documents.put(
+                    notes.shard(), mapping, write.id(), new Document(write.id(), version, position, edit.source()));
             return turn.outcome(
                     old == null ? Outcome.Kind.CREATED : Outcome.Kind.UPDATED, version, position, edit.source());
         }

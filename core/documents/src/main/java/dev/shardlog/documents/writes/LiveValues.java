@@ -2,6 +2,7 @@ package dev.shardlog.documents.writes;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,11 +11,9 @@ import java.util.Map;
 
 /** Finds what differs between two {@linkplain Cut skeletons} of the same text, as the values that columns have to take. */
 public final class LiveValues {
-    /** Hears of each path whose values differ: first {@link #begin}, then all its values, if it has any, then {@link #end}. */
+    /** For each field whose values differ, it is given all the values that the field has now, and then told of the field. */
     public interface Sink extends DocumentWalker.Sink {
-        void begin(String path, Field field);
-
-        void end();
+        void changed(String path, Field field) throws IOException;
     }
 
     private record Scalar(String path, byte[] json, int start, int end) {
@@ -25,7 +24,7 @@ public final class LiveValues {
 
     private LiveValues() {}
 
-    public static void compare(Mapping mapping, byte[] before, byte[] after, Sink sink) {
+    public static void compare(Mapping mapping, byte[] before, byte[] after, Sink sink) throws IOException {
         if (Arrays.equals(before, after)) {
             return;
         }
@@ -51,14 +50,14 @@ public final class LiveValues {
                 values.add(JsonSpans.textOf(after, is.start, is.end));
             }
         }
-        changed.forEach((path, values) -> {
+        for (Map.Entry<String, List<String>> values : changed.entrySet()) {
+            String path = values.getKey();
             Field field = mapping.fields().get(path);
             if (field != null && field.isLive()) {
-                sink.begin(path, field);
-                DocumentWalker.walk(mapping, path, field, values, sink);
-                sink.end();
+                DocumentWalker.walk(mapping, path, field, values.getValue(), sink);
+                sink.changed(path, field);
             }
-        });
+        }
     }
 
     private static List<Scalar> scalarsOf(byte[] skeleton) {

@@ -86,8 +86,8 @@ public final class RejectionLog {
     public void trim(long head) throws IOException {
         long first = head / RejectionPage.POSITIONS;
         for (long number : older.headMap(first).keySet()) {
- notes.keep(idOf(number), null);
-}
+            notes.keep(idOf(number), null);
+        }
         older.headMap(first).clear();
         if (newest != null && newest.number() < first) {
             newest = null;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
@@ -33,16 +34,18 @@ public final class LiveColumns implements AutoCloseable {
     private final List<SegmentColumns> segments = new CopyOnWriteArrayList<>();
     private final List<SegmentColumns> dropped = new ArrayList<>();
     private final List<ColumnWriter> changedColumns = new ArrayList<>();
-    private final List<SegmentColumns> changedParts = new ArrayList<>();
 
     /** From the oldest whose view may be held to the newest. */
     private final Deque<Revision> chain = new ArrayDeque<>(List.of(new Revision(0, Map.of())));
 
     private volatile @Nullable View newest = new View(List.of(), chain.getLast());
-    private boolean liveChanged;
 
-    /** Loads the columns that are changing in other segments, so that the writer need not. The reader has no deletions. */
-    public SegmentColumns prepare(LeafReader reader, Documents documents) throws IOException {
+    /**
+     * Loads the columns that are changing in other segments, so that the writer need not. The reader has no deletions.
+     *
+     * @param documents called by the writer for each view
+     */
+    public SegmentColumns prepare(LeafReader reader, Supplier<Documents> documents) throws IOException {
         Set<String> changing = new HashSet<>();
         segments.forEach(other -> other.writers.forEach((field, writer) -> {
             if (writer.column().changed().count() > 0) {
@@ -71,11 +74,11 @@ public final class LiveColumns implements AutoCloseable {
     }
 
     public void revive(SegmentColumns segment, int doc) {
-        liveChanged |= segment.setLive(doc, true);
+        segment.setLive(doc, true);
     }
 
     public void kill(SegmentColumns segment, int doc) {
-        liveChanged |= segment.setLive(doc, false);
+        segment.setLive(doc, false);
     }
 
     public boolean isLive(SegmentColumns segment, int doc) {
@@ -84,18 +87,6 @@ public final class LiveColumns implements AutoCloseable {
 
     public int liveCount(SegmentColumns segment) {
         return segment.liveCount();
-    }
-
-    /** Keeps something immutable with a document, which {@link Documents#read} is given. */
-    public void setLivePart(SegmentColumns segment, int doc, @Nullable Object part) {
-        if (segment.setLivePart(doc, part)) {
-            changedParts.add(segment);
-        }
-    }
-
-    /** The last that was set, published or not. */
-    public @Nullable Object livePart(SegmentColumns segment, int doc) {
-        return segment.livePart(doc);
     }
 
     /** Replaces a document's values of a field, which may be new to the segment. They may be none, and in any order. */
@@ -151,14 +142,10 @@ public final class LiveColumns implements AutoCloseable {
         return writer;
     }
 
-    /** Makes a view with every change so far, and returns false if there was none. It waits for no reader. */
-    public boolean publish() throws IOException {
-        if (!liveChanged && dropped.isEmpty() && changedColumns.isEmpty() && changedParts.isEmpty()) {
-            return false;
-        }
+    /** Makes a view with every change so far. It waits for no reader. */
+    public void publish() throws IOException {
         Map<Object, Patch> replaced = new HashMap<>();
         changedColumns.forEach(writer -> replaced.put(writer.column(), writer.oldValues()));
-        changedParts.forEach(segment -> replaced.put(segment, segment.oldParts()));
         Revision revision = new Revision(chain.getLast().number + 1, replaced);
         chain.getLast().next = revision;
         chain.add(revision);
@@ -167,17 +154,12 @@ public final class LiveColumns implements AutoCloseable {
         for (ColumnWriter writer : changedColumns) {
             writer.write(requireNonNull(replaced.get(writer.column())).docs(), revision.number);
         }
-        changedParts.forEach(segment ->
-                segment.writeParts(requireNonNull(replaced.get(segment)).docs()));
         changedColumns.clear();
-        changedParts.clear();
-        liveChanged = false;
         show(new View(segments, revision));
         // A dead link that has reached the collector's old generation would drag all later ones there.
         while (chain.getFirst().released) {
             chain.removeFirst().next = null;
         }
-        return true;
     }
 
     private void show(@Nullable View view) throws IOException {

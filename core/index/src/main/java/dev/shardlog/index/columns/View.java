@@ -2,10 +2,8 @@ package dev.shardlog.index.columns;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntFunction;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
@@ -53,12 +51,14 @@ public final class View implements AutoCloseable {
         private final Revision revision;
         private final FixedBitSet live;
         private final int liveCount;
+        private final Documents documents;
 
         private Leaf(SegmentColumns segment, Revision revision) {
             this.segment = segment;
             this.revision = revision;
             this.live = segment.showLive();
             this.liveCount = segment.liveCount();
+            this.documents = segment.showDocuments();
         }
 
         public SegmentColumns segment() {
@@ -84,19 +84,8 @@ public final class View implements AutoCloseable {
             return new ColumnReader(column, revision);
         }
 
-        /** Each document's live part, for one thread. */
-        public IntFunction<@Nullable Object> liveParts() {
-            Undo undo = new Undo(segment, revision);
-            return doc -> {
-                Object part = segment.publishedPart(doc);
-                for (Patch patch : undo.afterReading()) {
-                    int place = Arrays.binarySearch(patch.docs(), doc);
-                    if (place >= 0) {
-                        return patch.values()[place];
-                    }
-                }
-                return part;
-            };
+        public Documents documents() {
+            return documents;
         }
 
         /** As plain Lucene, with the view's values and live documents. It needs no closing. */

@@ -5,8 +5,8 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
-import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdDictTrainer;
+import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -76,7 +76,9 @@ public final class Dictionary {
     /** The share of their size that these texts keep. */
     double ratioOn(List<byte[]> texts) {
         try (ZstdCompressCtx compressor = newCompressor()) {
-            return texts.stream().mapToDouble(text -> compressor.compress(text).length).sum()
+            return texts.stream()
+                            .mapToDouble(text -> compressor.compress(text).length)
+                            .sum()
                     / texts.stream().mapToDouble(text -> text.length).sum();
         }
     }
@@ -86,13 +88,15 @@ public final class Dictionary {
         if (textBytes == 0) {
             return text;
         }
-        ZstdDecompressCtx decompressor = forReading == null ? WITHOUT.get() : WITH.get().loadDict(forReading);
+        ZstdDecompressCtx decompressor =
+                forReading == null ? WITHOUT.get() : WITH.get().loadDict(forReading);
         try {
             if (decompressor.decompressByteArray(text, 0, textBytes, packed, from, packed.length - from) != textBytes) {
                 throw new IOException("a text is shorter than its row says");
             }
         } catch (ZstdException damaged) {
-            throw new IOException("a text cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
+            throw new IOException(
+                    "a text cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
         }
         return text;
     }

@@ -29,7 +29,7 @@ public record Row(byte[] bytes) {
         byte[] bytes = new byte[KEY + keyBytes + cut.skeleton().length];
         System.arraycopy(cut.textHash(), 0, bytes, HASH, Cut.HASH_BYTES);
         Bytes.putInt(bytes, TEXT_BYTES, cut.textBytes());
-        Bytes.putInt(bytes, SHARD_AND_KEY, shard << Short.SIZE | keyBytes);
+        Bytes.putInt(bytes, SHARD_AND_KEY, (shard << Short.SIZE) | keyBytes);
         System.arraycopy(key.bytes(), 0, bytes, KEY, keyBytes);
         return finish(bytes, version, seqNo, cut.skeleton());
     }

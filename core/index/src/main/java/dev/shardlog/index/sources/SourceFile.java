@@ -73,7 +73,7 @@ public final class SourceFile implements Closeable {
     }
 
     static int firstSlot(long hash, int slots) {
-        return (int) ((hash >>> Integer.SIZE) * slots >>> Integer.SIZE);
+        return (int) (((hash >>> Integer.SIZE) * slots) >>> Integer.SIZE);
     }
 
     public int documents() {

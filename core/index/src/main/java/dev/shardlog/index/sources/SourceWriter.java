@@ -39,17 +39,18 @@ public final class SourceWriter implements Closeable {
 
     public void add(Row row, byte[] text) throws IOException {
         packed = ArrayUtil.growNoCopy(packed, (int) Zstd.compressBound(text.length));
-        int length = text.length == 0 ? 0 : compressor.compressByteArray(packed, 0, packed.length, text, 0, text.length);
+        int length =
+                text.length == 0 ? 0 : compressor.compressByteArray(packed, 0, packed.length, text, 0, text.length);
         append(row, 0, packed, 0, length);
     }
 
     /** Copies the text as it is, unless it had no dictionary, or this file has too many. */
-    public void copy(SourceFile.Entry entry) throws IOException {
+    public void copy(Row row, SourceFile.Entry entry) throws IOException {
         int number = numbers.computeIfAbsent(entry.dictionary, this::adopt);
         if (number < 0) {
-            add(entry.row(), entry.text());
+            add(row, entry.text());
         } else {
-            append(entry.row(), number, entry.bytes, entry.rowBytes + 1, entry.bytes.length - entry.rowBytes - 1);
+            append(row, number, entry.bytes, entry.rowBytes + 1, entry.bytes.length - entry.rowBytes - 1);
         }
     }
 
@@ -75,7 +76,7 @@ public final class SourceWriter implements Closeable {
         while (keys[slot] != 0) {
             slot = slot + 1 == keys.length ? 0 : slot + 1;
         }
-        places[added++] = out.getFilePointer() << SourceFile.ROW_BITS | row.bytes().length;
+        places[added++] = (out.getFilePointer() << SourceFile.ROW_BITS) | row.bytes().length;
         keys[slot] = ((int) hash & ~SourceFile.numberMaskFor(places.length - 1)) | added;
         textBytes += row.textBytes();
         out.writeBytes(row.bytes(), row.bytes().length);

@@ -3,4 +3,3 @@
  * and a {@link dev.shardlog.index.sources.SourceFile} holds a segment's rows and compressed texts, by number and by key.
  */
 package dev.shardlog.index.sources;
-

@@ -1,9 +1,7 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Analysis;
-import dev.shardlog.index.segment.TextDraft;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
@@ -13,8 +11,6 @@ import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.util.BytesRef;
 
 /** Lucene's side of {@link Analysis}. An analyser keeps nothing between texts but its threads' buffers. */
 public final class Analyzers {
@@ -37,23 +33,6 @@ public final class Analyzers {
             case STANDARD -> STANDARD;
             case ENGLISH -> ENGLISH;
         };
-    }
-
-    /** Adds the text's words, and returns how many stop words follow the last. */
-    static int add(Analysis analysis, String text, TextDraft field) {
-        try (TokenStream tokens = of(analysis).tokenStream("", text)) {
-            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
-            PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
-            tokens.reset();
-            while (tokens.incrementToken()) {
-                BytesRef word = term.getBytesRef();
-                field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
-            }
-            tokens.end();
-            return step.getPositionIncrement();
-        } catch (IOException impossible) {
-            throw new UncheckedIOException(impossible);
-        }
     }
 
     /** Stops at {@code most} words. */

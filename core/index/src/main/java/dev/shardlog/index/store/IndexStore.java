@@ -1,340 +1,461 @@
 package dev.shardlog.index.store;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.index.columns.LiveColumns;
+import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.segment.QuickCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexCommit;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.MergeScheduler;
-import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.index.SnapshotDeletionPolicy;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.index.TieredMergePolicy;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.SearcherFactory;
-import org.apache.lucene.search.SearcherManager;
-import org.apache.lucene.search.TermQuery;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's Lucene index. One lane writes to it, and any may take a view. Each commit holds whole batches and
- * records their positions, so it is a state that the log can be replayed from.
+ * One copy of a partition: its table of documents, its segments and its checkpoints. One thread, the <b>writer</b>, calls the
+ * methods that do not say otherwise, and none of them takes long: slow work is handed out, for other threads. After the writer
+ * has met an exception, the store can only be closed.
  */
 public final class IndexStore {
     /** The {@link #lineage} of files that were built from the start of the log, since 0.3.0. */
     public static final String FROM_LOG = "log";
 
-    private static final String LINEAGE = "lineage";
-    private static final String OWNER = "owner";
-    private static final String POSITIONS = "positions";
-    private static final int FORMAT = 1;
-    private static final long LEAST_DRAFT_BYTES = 1 << 20;
+    /** About a millisecond's work. */
+    private static final int INSTALLED_AT_ONCE = 512;
 
-    /** A commit whose files stay until {@link #unpin}. */
-    public record Pin(IndexCommit commit, long[] positions, long documents, List<IndexFiles.Identity> files) {}
+    private static final long LEAST_JOB_BYTES = 1 << 20;
+    private static final long MOST_JOB_BYTES = 64 << 20;
+    private static final int MOST_RELIEFS = 2;
 
-    /** How many documents there are at some positions. */
-    public record Tally(long[] positions, long documents) {}
+    /** A checkpoint whose files stay until {@link #unpin}. */
+    public record Pin(long[] positions, long documents, List<IndexFiles.Identity> files) {}
 
-    private final CheckedFolder folder;
-    private final String owner;
+    /** How many documents there are at some positions, and the size of their segments. */
+    public record Tally(long[] positions, long documents, long bytes) {}
+
+    private final StoreOptions options;
+    private final SharedFiles files;
     private final String lineage;
-    private final boolean inherited;
-    private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
-    private final KeyFilters filters = new KeyFilters();
-    private final TieHashes ties;
-    private final IndexWriter writer;
-    private final SearcherManager views;
-    private final long bufferBytes;
-    private final long mostFieldsInMerge;
-    private final WideMerges wideMerges;
-    private long[] positions;
-    private volatile long fieldsInSegments;
-
-    private volatile boolean compact;
+    private final LiveColumns columns = new LiveColumns();
+    private final ShownDocuments shown = new ShownDocuments(columns);
+    private final PendingDocuments pending = new PendingDocuments();
+    private final DocumentTable table;
+    private final SegmentBuilder builder;
+    private final SegmentPlanner planner;
+    private final Checkpoints checkpoints;
+    private boolean inherited;
+    private long[] opened;
 
     private volatile Tally tally;
+    private volatile long[] searchable;
+    private volatile List<StoredSegment> segments = List.of();
+    private volatile boolean compact;
 
-    /** Whether the writer holds part of a batch. A restart from that would apply some writes twice. */
-    private boolean torn;
-
-    /** Opens the folder's only commit, or starts an index if the folder is empty. */
-    public IndexStore(
-            CheckedFolder folder,
-            String clusterId,
-            Partition partition,
-            MergeScheduler merges,
-            TieHashes ties,
-            long bufferBytes,
-            long mostFieldsInMerge)
-            throws IOException {
-        this.mostFieldsInMerge = mostFieldsInMerge;
-        this.folder = folder;
-        this.ties = ties;
-        this.bufferBytes = Math.max(LEAST_DRAFT_BYTES, bufferBytes);
-        this.owner = ownerOf(clusterId, partition);
-        SegmentInfos commit = DirectoryReader.indexExists(folder) ? SegmentInfos.readLatestCommit(folder) : null;
-        this.positions = commit == null ? new long[partition.shards().size()] : positionsOf(commit);
-        this.inherited = commit != null && !commit.getUserData().containsKey(LINEAGE);
-        this.lineage = commit == null
-                ? FROM_LOG
-                : commit.getUserData().getOrDefault(LINEAGE, HexFormat.of().formatHex(commit.getId()));
-        // Updates empty most segments within seconds, so copying them early, or into compound files, is wasted.
-        TieredMergePolicy policy = new TieredMergePolicy().setDeletesPctAllowed(45);
-        policy.setNoCFSRatio(0);
-        this.wideMerges = new WideMerges(policy, mostFieldsInMerge);
-        this.writer = new IndexWriter(
-                folder,
-                new IndexWriterConfig()
-                        .setCodec(new QuickCodec())
-                        .setIndexDeletionPolicy(pins)
-                        .setMergePolicy(LiveFields.keptBy(wideMerges))
-                        .setMergeScheduler(merges)
-                        .setMergedSegmentWarmer(merged -> {
-                            filters.of(merged);
-                            ties.prepare(merged);
-                        })
-                        .setMaxFullFlushMergeWaitMillis(0)
-                        .setCommitOnClose(false)
-                        .setRAMBufferSizeMB(Math.max(1, bufferBytes / 0x1p20)));
-        try {
-            this.views = new SearcherManager(writer, new Filtering());
-            this.tally = count(views, positions, !lineage.equals(FROM_LOG));
-        } catch (IOException | RuntimeException unreadable) {
-            // The writer's lock would keep the folder from being opened again.
-            IOUtils.closeWhileHandlingException(writer, folder);
-            throw unreadable;
-        }
+    private IndexStore(CheckedFolder folder, StoreOptions options, String lineage) {
+        this.options = options;
+        this.lineage = lineage;
+        this.files = new SharedFiles(folder, options.seed());
+        this.table = new DocumentTable(
+                shown,
+                pending,
+                options.mappings(),
+                options.mostDocuments() / options.shards().size());
+        this.builder = new SegmentBuilder(files, columns);
+        this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge());
+        this.checkpoints = new Checkpoints(files, options.clusterId(), lineage);
+        this.opened = new long[options.shards().size()];
+        this.searchable = opened;
+        this.tally = new Tally(opened, 0, 0);
+        options.shards().forEach(shard -> table.setCount(shard, 0));
     }
 
-    /** Gives new segments their filters and hashes before a view shows them, so that no write or search waits for those. */
-    private final class Filtering extends SearcherFactory {
-        @Override
-        public IndexSearcher newSearcher(IndexReader reader, @Nullable IndexReader previous) throws IOException {
-            long fields = 0;
-            for (LeafReaderContext leaf : reader.leaves()) {
-                filters.of(leaf.reader());
-                ties.prepare(leaf.reader());
-                fields += leaf.reader().getFieldInfos().size();
+    /** Whether the folder has a checkpoint, or an index of an earlier release. */
+    public static boolean exists(CheckedFolder folder) throws IOException {
+        return !Checkpoint.namesIn(folder).isEmpty() || OldIndex.exists(folder);
+    }
+
+    /** Throws unless the newest checkpoint is of these shards, and every byte of it verifies. Deletes all else. */
+    public static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
+        List<String> all = Checkpoint.namesIn(folder);
+        Set<String> names = new HashSet<>();
+        if (all.isEmpty()) {
+            names.addAll(new OldIndex(folder).filesOf(clusterId, shards));
+        } else {
+            Checkpoint newest = Checkpoint.read(folder, all.getLast());
+            if (!newest.clusterId().equals(clusterId)
+                    || !newest.shards().keySet().equals(Set.copyOf(shards))) {
+                throw new IOException("the files are of cluster " + newest.clusterId() + ", shards "
+                        + newest.shards().keySet());
             }
-            fieldsInSegments = fields;
-            compact = false;
-            return super.newSearcher(reader, previous);
+            names.add(all.getLast());
+            names.addAll(newest.files());
         }
-    }
-
-    /** Throws unless the newest commit is this partition's and every byte of it verifies. Deletes all else. */
-    public static void verify(CheckedFolder folder, String clusterId, Partition partition) throws IOException {
-        SegmentInfos commit = SegmentInfos.readLatestCommit(folder);
-        if (!ownerOf(clusterId, partition).equals(commit.getUserData().get(OWNER))) {
-            throw new IOException("the files are of " + commit.getUserData().get(OWNER));
-        }
-        Set<String> names = new HashSet<>(commit.files(true));
         for (String name : names) {
             folder.verify(name);
         }
         IndexFiles.keepOnly(folder, names);
     }
 
-    private static String ownerOf(String clusterId, Partition partition) {
-        return "shardlog index " + FORMAT + ", cluster " + clusterId + ", shards " + partition.shards();
+    /** Opens a folder that is empty or has been {@linkplain #verify verified}. An earlier release's index is migrated first. */
+    public static IndexStore open(CheckedFolder folder, StoreOptions options) throws IOException {
+        List<String> names = Checkpoint.namesIn(folder);
+        if (!names.isEmpty()) {
+            Checkpoint newest = Checkpoint.read(folder, names.getLast());
+            return filled(new IndexStore(folder, options, newest.lineage()), store -> {
+                store.inherited = newest.inherited();
+                store.restore(newest, names.getLast(), options.shards(), true);
+            });
+        }
+        if (OldIndex.exists(folder)) {
+            OldIndex old = new OldIndex(folder);
+            return filled(new IndexStore(folder, options, old.lineage()), store -> store.migrate(old));
+        }
+        return new IndexStore(folder, options, FROM_LOG);
     }
 
-    private static long[] positionsOf(SegmentInfos commit) {
-        return Arrays.stream(requireNonNull(commit.getUserData().get(POSITIONS)).split(","))
-                .mapToLong(Long::parseLong)
-                .toArray();
+    /**
+     * Opens a folder that has the checkpoints of other partitions, with their files. Each shard comes from the one that is
+     * furthest with it, or starts empty. Only when that is done does the folder get a checkpoint of these shards.
+     */
+    public static IndexStore regroup(CheckedFolder folder, StoreOptions options) throws IOException {
+        Map<String, Checkpoint> parents = new TreeMap<>();
+        for (String name : Checkpoint.namesIn(folder)) {
+            Checkpoint parent = Checkpoint.read(folder, name);
+            if (!parent.clusterId().equals(options.clusterId())) {
+                throw new IOException("the files are of cluster " + parent.clusterId());
+            }
+            parents.put(name, parent);
+        }
+        String lineage = parents.values().stream()
+                .map(Checkpoint::lineage)
+                .filter(each -> !each.equals(FROM_LOG))
+                .min(Comparator.naturalOrder())
+                .orElse(FROM_LOG);
+        return filled(new IndexStore(folder, options, lineage), store -> {
+            Set<Integer> taken = new HashSet<>();
+            for (Map.Entry<String, Checkpoint> parent : parents.entrySet()) {
+                List<Integer> shards = options.shards().stream()
+                        .filter(shard -> parent.getValue().isFurthestWith(shard, parents.values()))
+                        .filter(taken::add)
+                        .toList();
+                store.restore(parent.getValue(), parent.getKey(), shards, false);
+            }
+            store.startOver();
+        });
     }
 
+    private interface Filling {
+        void fill(IndexStore store) throws IOException;
+    }
+
+    private static IndexStore filled(IndexStore store, Filling filling) throws IOException {
+        try {
+            filling.fill(store);
+            store.publish(store.opened);
+            return store;
+        } catch (IOException | RuntimeException unreadable) {
+            store.close();
+            throw unreadable;
+        }
+    }
+
+    private void restore(Checkpoint checkpoint, String name, List<Integer> shards, boolean whole) throws IOException {
+        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, table, shown, pending), whole);
+        checkpoint.shards().forEach((shard, saved) -> {
+            if (shards.contains(shard)) {
+                opened[options.shards().indexOf(shard)] = saved.position();
+                table.setCount(shard, saved.documents());
+            }
+        });
+    }
+
+    /** Indexes every document again. The old files stay until the new ones are a checkpoint, so a crash only loses time. */
+    private void migrate(OldIndex old) throws IOException {
+        opened = old.positions();
+        inherited = true;
+        old.forEach((shard, scope, document) -> {
+            Mapping mapping = scope.equals(Notes.INDEX)
+                    ? Notes.MAPPING
+                    : options.mappings().apply(scope);
+            if (mapping != null) {
+                table.put(shard, mapping, document.id(), document);
+            }
+            if (pending.bytes() >= Math.max(LEAST_JOB_BYTES, options.pendingBytes())) {
+                indexNow();
+            }
+        });
+        indexNow();
+        startOver();
+    }
+
+    private void indexNow() throws IOException {
+        publish(opened);
+        List<SegmentJob> jobs = new ArrayList<>();
+        long share = pending.bytes() / Runtime.getRuntime().availableProcessors();
+        for (SegmentJob job = freeze(share); job != null; job = freeze(share)) {
+            jobs.add(job);
+        }
+        while (!jobs.isEmpty()) {
+            for (StoredSegment built : SegmentJob.runAll(jobs, options.mostFieldsInMerge())) {
+                install(built);
+            }
+            while (installSome()) {
+                // Nothing else waits for this thread yet.
+            }
+            SegmentJob merge = nextMerge();
+            jobs = merge == null ? List.of() : List.of(merge);
+        }
+    }
+
+    /** Writes a checkpoint, and deletes all that it does not name. */
+    private void startOver() throws IOException {
+        publish(opened);
+        List<String> kept = checkpoints.write(TableCopy.of(shown, pending, true), shardsNow(), inherited);
+        IndexFiles.keepOnly(files.folder(), Set.copyOf(kept));
+    }
+
+    /** Any thread may call. */
     public CheckedFolder folder() {
-        return folder;
+        return files.folder();
     }
 
+    /** Those that it was opened at. Any thread may call. */
     public long[] positions() {
-        return positions;
+        return opened;
     }
 
-    /** {@link #FROM_LOG}, or the id of the commit of an earlier release that these files descend from. */
+    /** {@link #FROM_LOG}, or the id of the commit of an earlier release that these files descend from. Any thread may call. */
     public String lineage() {
         return lineage;
     }
 
-    /** As of the last batch. Any thread may call. */
-    public Tally tally() {
-        return tally;
-    }
-
-    /** @param counted whether to count the notes and leave them out, which only files that are compared pay for */
-    private static Tally count(SearcherManager views, long[] positions, boolean counted) throws IOException {
-        IndexSearcher view = views.acquire();
-        try {
-            int notes = counted ? view.count(new TermQuery(new Term(Schema.INDEX, Notes.INDEX))) : 0;
-            return new Tally(positions, view.getIndexReader().numDocs() - notes);
-        } finally {
-            release(view);
-        }
-    }
-
-    /** Whether an earlier release wrote the commit that was opened. */
+    /** Whether what was opened is an earlier release's commit, with nothing applied since. Any thread may call. */
     public boolean isInherited() {
         return inherited;
     }
 
-    /** How many fields the writer remembers that no segment has any more. Only opening the files again frees those. */
-    public int forgottenFields() throws IOException {
-        IndexSearcher view = acquire();
-        try {
-            Set<String> used = new HashSet<>();
-            view.getIndexReader()
-                    .leaves()
-                    .forEach(leaf -> leaf.reader().getFieldInfos().forEach(field -> used.add(field.name)));
-            return writer.getFieldNames().size() - used.size();
-        } finally {
-            release(view);
+    public Documents documents() {
+        return table;
+    }
+
+    /** Whether writes should wait until a segment has been installed. */
+    public boolean isFull() {
+        return pending.bytes() >= options.pendingBytes() || shown.changedBytes() > options.changedBytes();
+    }
+
+    /** The size of the documents whose text no segment has. */
+    public long pendingBytes() {
+        return pending.bytes();
+    }
+
+    /** The part of {@link #pendingBytes} that no job has. */
+    public long unfrozenBytes() {
+        return pending.unfrozenBytes();
+    }
+
+    /** Shows what has been applied, which is every write below these positions. It costs little if nothing has changed. */
+    public void publish(long[] applied) throws IOException {
+        List<StoredSegment> dropped = shown.dropEmpty();
+        shown.publish();
+        if (!dropped.isEmpty() || segments.size() != shown.segments().size()) {
+            segments = shown.segments().stream().map(segment -> segment.stored).toList();
+            compact = false;
         }
-    }
-
-    public long mostFieldsInMerge() {
-        return mostFieldsInMerge;
-    }
-
-    /** In the newest view, with each segment's counted apart. Any thread may call. */
-    public long fieldsInSegments() {
-        return fieldsInSegments;
-    }
-
-    /** Moves to a view with the merges that have ended, and starts a {@link Compaction} unless one is running. */
-    public void compact() throws IOException {
-        requireWholeBatches();
-        boolean merging =
-                writer.hasPendingMerges() || !writer.getMergingSegments().isEmpty();
-        views.maybeRefreshBlocking();
-        if (merging || compact) {
-            return;
+        IOUtils.applyToAll(dropped, StoredSegment::release);
+        long[] whole = new long[applied.length];
+        long documents = 0;
+        for (int slot = 0; slot < applied.length; slot++) {
+            int shard = options.shards().get(slot);
+            whole[slot] = Math.min(applied[slot], pending.firstUnshown(shard));
+            documents += table.count(shard);
         }
-        IndexSearcher view = acquire();
-        try {
-            Compaction best = Compaction.best(view.getIndexReader(), mostFieldsInMerge);
-            if (best.segments().isEmpty()) {
-                compact = true;
-            } else {
-                wideMerges.request(best.segments());
-                writer.maybeMerge();
-            }
-        } finally {
-            release(view);
-        }
+        searchable = whole;
+        tally = new Tally(
+                applied.clone(),
+                documents,
+                segments.stream().mapToLong(StoredSegment::bytes).sum());
     }
 
-    /** Whether {@link #compact} has found nothing to merge in the newest view. Any thread may call. */
+    /** The newest view, which the caller must close. Any thread may call. */
+    public View acquire() {
+        return columns.acquire();
+    }
+
+    /** Views that are acquired from now on show every write below these. Only pending text holds them back. Any thread may call. */
+    public long[] searchable() {
+        return searchable;
+    }
+
+    /** As of the last {@link #publish}. Any thread may call. */
+    public Tally tally() {
+        return tally;
+    }
+
+    /**
+     * Hands out pending documents that no job has, oldest first and up to about so many bytes. Null if there are none, or if
+     * merges have to catch up first. This and the other jobs need all that is applied to be published.
+     */
+    public @Nullable SegmentJob freeze(long bytes) {
+        return planner.isCrowded()
+                ? null
+                : planner.freeze(Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), byShard(tally.positions()));
+    }
+
+    /** Null if none is due, or none is much smaller than those that are running. */
+    public @Nullable SegmentJob nextMerge() throws IOException {
+        return merge(planner.dueMerge());
+    }
+
+    /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */
+    public @Nullable SegmentJob nextCompaction() throws IOException {
+        if (compact || planner.isMerging()) {
+            return null;
+        }
+        SegmentJob job = merge(planner.dueCompaction());
+        compact = job == null;
+        return job;
+    }
+
+    /** Whether {@link #nextCompaction} has found nothing to merge among the present segments. Any thread may call. */
     public boolean isCompact() {
         return compact;
     }
 
-    private void requireWholeBatches() throws IOException {
-        if (torn) {
-            throw new IOException("the last batch was not written in full");
+    private @Nullable SegmentJob merge(List<TableSegment> inputs) throws IOException {
+        if (inputs.isEmpty()) {
+            return null;
+        }
+        shown.publish();
+        return planner.merge(inputs, acquire(), byShard(searchable));
+    }
+
+    /** Indexes changed documents again. Null unless their rows have nearly used up their memory. */
+    public @Nullable SegmentJob nextRelief() throws IOException {
+        return shown.changedBytes() < options.changedBytes() * 0.9
+                        || planner.reliefsRunning() >= MOST_RELIEFS
+                        || planner.isCrowded()
+                ? null
+                : planner.relieve(Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES), byShard(searchable));
+    }
+
+    private Map<Integer, Long> byShard(long[] positions) {
+        Map<Integer, Long> byShard = new TreeMap<>();
+        IntStream.range(0, positions.length)
+                .forEach(slot -> byShard.put(options.shards().get(slot), positions[slot]));
+        return byShard;
+    }
+
+    /** Opens a segment whose files another copy has made, and that are in the {@link #folder} now. Any thread may call. */
+    public StoredSegment openSegment(String id) throws IOException {
+        return builder.open(
+                id,
+                Arrays.stream(folder().listAll())
+                        .filter(name -> name.startsWith(SegmentFolder.prefixOf(id)))
+                        .toList());
+    }
+
+    /** Takes over the caller's reference to a segment from any job or copy. {@link #installSome} then moves documents there. */
+    public void install(StoredSegment segment) throws IOException {
+        if (shown.withId(segment.id()) == null) {
+            shown.add(segment);
+        } else {
+            segment.release();
         }
     }
 
-    /** Indexes a batch, and makes it searchable. */
-    public void write(RefreshBatch batch) throws IOException {
-        if (writer.getPendingNumDocs() + batch.changes().size() > IndexWriter.MAX_DOCS) {
-            writer.forceMergeDeletes();
-        }
-        if (writer.getPendingNumDocs() + batch.changes().size() > IndexWriter.MAX_DOCS) {
-            throw new IOException("Lucene holds no more documents");
-        }
-        torn = true;
-        writer.deleteDocuments(batch.changes().entrySet().stream()
-                .filter(entry -> entry.getValue().replaces())
-                .map(entry -> new Term(Schema.KEY, entry.getKey()))
-                .toArray(Term[]::new));
-        Drafter drafter = new Drafter();
-        for (Map.Entry<String, RefreshBatch.Change> entry : batch.changes().entrySet()) {
-            RefreshBatch.Change change = entry.getValue();
-            if (change.document() != null) {
-                drafter.add(entry.getKey(), change.shard(), change.mapping(), change.document());
+    /** Goes on with the segment that has the least left to install, and returns whether any has more. */
+    public boolean installSome() throws IOException {
+        for (int left = INSTALLED_AT_ONCE; ; ) {
+            TableSegment next = shown.segments().stream()
+                    .filter(segment -> !segment.isInstalled())
+                    .min(Comparator.comparingInt(segment -> segment.stored.documents() - segment.installed))
+                    .orElse(null);
+            if (next == null || left == 0) {
+                return next != null;
             }
-            if (drafter.draft().bytes() > bufferBytes) {
-                drafter.draft().addTo(writer);
-                drafter = new Drafter();
+            for (; left > 0 && !next.isInstalled(); left--) {
+                table.offer(next);
+            }
+            if (next.isInstalled()) {
+                planner.noteInstalled(next.stored.id());
+                compact = false;
             }
         }
-        drafter.draft().addTo(writer);
-        for (RefreshBatch.Purge purge : batch.purges()) {
-            writer.deleteDocuments(purge.query());
-        }
-        views.maybeRefreshBlocking();
-        positions = batch.positions();
-        tally = count(views, positions, !lineage.equals(FROM_LOG));
-        torn = false;
     }
 
-    /** Returns the positions committed. */
-    public long[] commit() throws IOException {
-        requireWholeBatches();
-        String text = Arrays.stream(positions).mapToObj(Long::toString).collect(Collectors.joining(","));
-        writer.setLiveCommitData(new TreeMap<>(Map.of(OWNER, owner, POSITIONS, text, LINEAGE, lineage)).entrySet());
-        writer.commit();
-        return positions;
+    /** How many segments have more to install. */
+    public int installing() {
+        return (int) shown.segments().stream()
+                .filter(segment -> !segment.isInstalled())
+                .count();
     }
 
-    public Pin pin() throws IOException {
-        commit();
-        IndexCommit commit = pins.snapshot();
-        List<IndexFiles.Identity> files = new ArrayList<>();
-        for (String name : new TreeSet<>(commit.getFileNames())) {
-            files.add(IndexFiles.identify(folder, name));
-        }
-        return new Pin(commit, positions, tally.documents(), files);
+    /** Those of the last {@link #publish}. The caller releases each. Any thread may call. */
+    public List<StoredSegment> segments() {
+        return segments.stream().filter(StoredSegment::tryRetain).toList();
     }
 
-    public void unpin(Pin pin) throws IOException {
-        pins.release(pin.commit());
-        writer.deleteUnusedFiles();
+    /** With each segment's counted apart. Any thread may call. */
+    public long fieldsInSegments() {
+        return segments.stream().mapToLong(StoredSegment::fields).sum();
     }
 
-    /** The newest view, which the caller must {@link #release}. */
-    public IndexSearcher acquire() throws IOException {
-        return views.acquire();
+    /**
+     * Captures what was last published, with the documents that are pending. The result writes that as a checkpoint: call each
+     * once, in order, and one at a time.
+     */
+    public Callable<Pin> capture() {
+        TableCopy copy = TableCopy.of(shown, pending, true);
+        Map<Integer, Checkpoint.Shard> shards = shardsNow();
+        Tally at = tally;
+        return () -> {
+            List<String> names = checkpoints.write(copy, shards, false);
+            List<IndexFiles.Identity> identities = new ArrayList<>();
+            for (String name : names) {
+                identities.add(IndexFiles.identify(folder(), name));
+            }
+            files.hold(names);
+            return new Pin(at.positions(), at.documents(), identities);
+        };
     }
 
-    public Lookup lookupIn(IndexSearcher view) throws IOException {
-        return new Lookup(view.getIndexReader(), filters);
+    private Map<Integer, Checkpoint.Shard> shardsNow() {
+        Map<Integer, Checkpoint.Shard> shards = new TreeMap<>();
+        byShard(tally.positions())
+                .forEach((shard, position) -> shards.put(shard, new Checkpoint.Shard(position, table.count(shard))));
+        return shards;
     }
 
-    public static void release(IndexSearcher view) throws IOException {
-        view.getIndexReader().decRef();
+    /** Any thread may call. */
+    public void unpin(Pin pin) {
+        files.release(pin.files().stream().map(IndexFiles.Identity::name).toList());
     }
 
-    /** Whether it is closed, or a failure has closed its writer. */
+    /** Captures a shard as it is now, for hashing on another thread. */
+    public ShardDigest digest(int shard) {
+        return new ShardDigest(shard, TableCopy.of(shown, pending, false));
+    }
+
+    /** Any thread may call. */
     public boolean isDown() {
-        return !writer.isOpen() || writer.getTragicException() != null;
+        return files.isClosed();
     }
 
-    /** Drops what is not committed. Views that are still held fail from now on. */
+    /** Drops what no checkpoint has. Jobs, and views that are still held, fail from now on. */
     public void close() {
-        IOUtils.closeWhileHandlingException(views, writer, folder);
+        if (!files.isClosed()) {
+            files.close();
+            IOUtils.closeWhileHandlingException(columns::close);
+            shown.segments().forEach(segment -> IOUtils.closeWhileHandlingException(segment.stored::release));
+        }
     }
 }

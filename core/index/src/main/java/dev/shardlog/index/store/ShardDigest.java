@@ -3,93 +3,87 @@ package dev.shardlog.index.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.SourceFile;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Bytes;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.List;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Set;
-import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.ConjunctionUtils;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.BytesRef;
 
 /**
- * Hashes what a replica really holds for one shard. The hash is the sum of each document's SHA-256 (over its key,
- * version, seq_no and source), so it does not depend on their order in Lucene.
- *
- * @param newer by key, what is not in the view yet
- * @param leftOut the scopes that do not count: notes, and indexes that are dropped but not yet purged
+ * Hashes what a replica really holds for one shard, notes apart. The hash is the sum of each document's SHA-256 (over its key,
+ * version, seq_no and source), so it does not depend on where they lie.
  */
-public record ShardDigest(int shard, IndexSearcher view, Map<String, RefreshBatch.Change> newer, Set<String> leftOut) {
+public final class ShardDigest {
     private static final int HASH_BITS = 256;
+    private static final int HEADER_BYTES = 24;
 
-    /** Call once: it releases the view. */
-    public IndexerMessages.Digest compute() throws IOException {
-        Sum sum = new Sum(Bytes.newSha256());
-        try {
-            for (LeafReaderContext leaf : view.getIndexReader().leaves()) {
-                TermsEnum indexes = Terms.getTerms(leaf.reader(), Schema.INDEX).iterator();
-                for (BytesRef index = indexes.next(); index != null; index = indexes.next()) {
-                    if (!leftOut.contains(index.utf8ToString())) {
-                        addIndexed(leaf.reader(), index.utf8ToString(), indexes.postings(null, PostingsEnum.NONE), sum);
-                    }
-                }
-            }
-        } finally {
-            IndexStore.release(view);
-        }
-        newer.forEach((key, change) -> {
-            if (change.document() != null && !leftOut.contains(change.mapping().index())) {
-                sum.add(key, change.document());
-            }
-        });
-        return new IndexerMessages.Digest(
-                sum.documents, "%064x".formatted(sum.total.mod(BigInteger.TWO.pow(HASH_BITS))));
+    private final int shard;
+    private final TableCopy table;
+    private final MessageDigest sha = Bytes.newSha256();
+    private BigInteger total = BigInteger.ZERO;
+    private long documents;
+
+    ShardDigest(int shard, TableCopy table) {
+        this.shard = shard;
+        this.table = table;
     }
 
-    private void addIndexed(LeafReader segment, String index, PostingsEnum inIndex, Sum sum) throws IOException {
-        PostingsEnum inShard = segment.postings(new Term(Schema.SHARD, Integer.toString(shard)), PostingsEnum.NONE);
-        if (inShard == null) {
+    /** Call once, on any thread. */
+    public IndexerMessages.Digest compute() throws IOException {
+        try (table) {
+            Set<Key> pending = new HashSet<>();
+            for (Checkpoint.Waiting waiting : table.pending()) {
+                if (waiting.row().shard() == shard) {
+                    pending.add(waiting.row().key());
+                    add(waiting.row(), waiting.text());
+                }
+            }
+            for (TableCopy.Part part : table.parts()) {
+                addShown(part, pending);
+            }
+        }
+        return new IndexerMessages.Digest(documents, "%064x".formatted(total.mod(BigInteger.TWO.pow(HASH_BITS))));
+    }
+
+    private void addShown(TableCopy.Part part, Set<Key> pending) throws IOException {
+        SourceFile.Reader reader = part.stored().sources().newReader();
+        DocIdSetIterator docs = part.stored().documentsOf(shard);
+        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+            if (part.live().get(doc)) {
+                SourceFile.Entry entry = reader.entry(doc);
+                Row row = part.changed().rowOf(doc, entry);
+                if (!pending.contains(row.key())) {
+                    add(row, entry.text());
+                }
+            }
+        }
+    }
+
+    /** These are the bytes that every release has hashed. */
+    private void add(Row row, byte[] text) {
+        if (row.scope().equals(Notes.INDEX)) {
             return;
         }
-        Bits live = segment.getLiveDocs();
-        BinaryDocValues documents = Schema.documentsOf(segment);
-        DocIdSetIterator docs = ConjunctionUtils.intersectIterators(List.of(inIndex, inShard));
-        for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-            if (live == null || live.get(doc)) {
-                Document document = Schema.read(documents, doc);
-                String key = Schema.scoped(index, document.id());
-                if (!newer.containsKey(key)) {
-                    sum.add(key, document);
-                }
-            }
-        }
-    }
-
-    private static final class Sum {
-        private final MessageDigest sha;
-        BigInteger total = BigInteger.ZERO;
-        long documents;
-
-        Sum(MessageDigest sha) {
-            this.sha = sha;
-        }
-
-        void add(String key, Document document) {
-            sha.update(key.getBytes(UTF_8));
-            total = total.add(new BigInteger(1, sha.digest(Schema.encode(document))));
-            documents++;
-        }
+        Document document = row.with(text);
+        byte[] id = document.id().getBytes(UTF_8);
+        byte[] bytes = ByteBuffer.allocate(HEADER_BYTES + id.length + document.source().length)
+                .putInt(0)
+                .putLong(document.version())
+                .putLong(document.seqNo())
+                .putInt(id.length)
+                .put(id)
+                .put(document.source())
+                .array();
+        sha.update(row.key().bytes());
+        total = total.add(new BigInteger(1, sha.digest(Bytes.stamp(bytes))));
+        documents++;
     }
 }

@@ -1,4 +1,4 @@
-package dev.shardlog.indexer;
+package dev.shardlog.index.store;
 
 import dev.shardlog.documents.mapping.Mapping;
 import java.util.HashMap;
@@ -33,11 +33,7 @@ final class BatchWidth {
         return fields >= most;
     }
 
-    /** Returns the count, and starts the next batch's. */
-    long take() {
-        long taken = fields;
-        fields = 0;
-        byIndex.clear();
-        return taken;
+    long fields() {
+        return fields;
     }
 }

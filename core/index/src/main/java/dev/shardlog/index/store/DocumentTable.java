@@ -1,0 +1,260 @@
+package dev.shardlog.index.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.Cut;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.Documents;
+import dev.shardlog.documents.writes.Notes;
+import dev.shardlog.documents.writes.StoredDocument;
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.store.PendingDocuments.Pending;
+import dev.shardlog.index.store.TableSegment.Place;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's documents as the log has made them, for one thread. A document's present state is among the
+ * {@link PendingDocuments}, or else among the {@link ShownDocuments}. One that is pending may be shown too, in an older state.
+ */
+final class DocumentTable implements Documents {
+    /** A document that exists: it is pending, or else it has a place. */
+    private record Found(
+            Row row, @Nullable Pending pending, @Nullable Place place) implements StoredDocument {
+        @Override
+        public long version() {
+            return row.version();
+        }
+
+        @Override
+        public long seqNo() {
+            return row.seqNo();
+        }
+
+        @Override
+        public byte[] skeleton() {
+            return row.skeleton();
+        }
+
+        @Override
+        public int textBytes() {
+            return row.textBytes();
+        }
+
+        @Override
+        public Document whole() throws IOException {
+            return row.with(
+                    place == null
+                            ? requireNonNull(pending).text
+                            : place.segment().reader.entry(place.doc()).text());
+        }
+    }
+
+    /** A write looks its document up and then changes it, and the second step need not search again. */
+    private record Lookup(
+            String scope, String id, Key key, @Nullable Found found) {}
+
+    private final ShownDocuments shown;
+    private final PendingDocuments pending;
+    private final Function<String, @Nullable Mapping> mappingsAtOpening;
+    private final long mostInShard;
+
+    /** By scope, the latest that a write has come with. It has the fields of all the scope's documents. */
+    private final Map<String, Mapping> mappings = new HashMap<>();
+
+    /** By shard, without notes. */
+    private final Map<Integer, long[]> counts = new HashMap<>();
+
+    private @Nullable Lookup last;
+
+    DocumentTable(
+            ShownDocuments shown,
+            PendingDocuments pending,
+            Function<String, @Nullable Mapping> mappingsAtOpening,
+            long mostInShard) {
+        this.shown = shown;
+        this.pending = pending;
+        this.mappingsAtOpening = mappingsAtOpening;
+        this.mostInShard = mostInShard;
+    }
+
+    @Override
+    public @Nullable StoredDocument locate(String scope, String id) throws IOException {
+        last = lookUp(scope, id);
+        return last.found;
+    }
+
+    private Lookup lookUp(String scope, String id) throws IOException {
+        Lookup known = last;
+        last = null;
+        if (known != null && known.id.equals(id) && known.scope.equals(scope)) {
+            return known;
+        }
+        Key key = Key.of(scope, id);
+        Pending waiting = pending.get(key);
+        if (waiting != null) {
+            return new Lookup(scope, id, key, new Found(waiting.row, waiting, null));
+        }
+        Place place = shown.find(key);
+        return new Lookup(scope, id, key, place == null ? null : new Found(place.row(), null, place));
+    }
+
+    @Override
+    public void put(int shard, Mapping mapping, String id, @Nullable Document now) throws IOException {
+        Lookup lookup = lookUp(mapping.index(), id);
+        Found old = lookup.found;
+        boolean note = mapping.index().equals(Notes.INDEX);
+        if (!note && (old == null) != (now == null)) {
+            countOf(shard)[0] += now == null ? -1 : 1;
+        }
+        if (now == null) {
+            if (old != null) {
+                delete(old);
+            }
+            return;
+        }
+        Cut cut = note ? Cut.allText(now.source()) : Cut.of(mapping, now.source());
+        Row row = Row.of(lookup.key, shard, now.version(), now.seqNo(), cut);
+        if (!note) {
+            learn(mapping);
+        }
+        if (old != null && row.hasTextOf(old.row)) {
+            amend(old, row, mapping);
+        } else if (old != null && old.pending != null) {
+            pending.change(old.pending, row, cut.text());
+        } else {
+            pending.add(lookup.key, row, cut.text(), note ? PendingDocuments.NEVER : now.seqNo());
+        }
+    }
+
+    @Override
+    public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) throws IOException {
+        Found old = requireNonNull(lookUp(mapping.index(), id).found);
+        learn(mapping);
+        amend(old, old.row.amended(version, seqNo, skeleton), mapping);
+    }
+
+    private void amend(Found old, Row row, Mapping mapping) throws IOException {
+        if (old.place != null) {
+            shown.change(old.place, row, mapping);
+        } else {
+            pending.change(requireNonNull(old.pending), row, null);
+        }
+    }
+
+    private void delete(Found old) throws IOException {
+        Place place = old.place;
+        if (old.pending != null) {
+            pending.remove(old.pending);
+            place = shown.find(old.pending.key);
+        }
+        if (place != null) {
+            shown.kill(place.segment(), place.doc());
+        }
+    }
+
+    @Override
+    public void purge(int shard, String scope, long beforeMicros) throws IOException {
+        last = null;
+        long removed = 0;
+        List<Pending> doomed = pending.all().stream()
+                .filter(each -> each.shard == shard && each.row.scope().equals(scope))
+                .filter(each -> beforeMicros == EVERYTHING || Notes.hasExpired(each.row.seqNo(), beforeMicros))
+                .toList();
+        for (Pending each : doomed) {
+            delete(new Found(each.row, each, null));
+            removed++;
+        }
+        for (TableSegment segment : shown.segments()) {
+            DocIdSetIterator docs = segment.stored.documentsOf(shard, scope);
+            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                if (segment.live.get(doc)
+                        && (beforeMicros == EVERYTHING
+                                || Notes.hasExpired(segment.rowOf(doc).seqNo(), beforeMicros))) {
+                    shown.kill(segment, doc);
+                    removed++;
+                }
+            }
+        }
+        if (!scope.equals(Notes.INDEX)) {
+            countOf(shard)[0] -= removed;
+        }
+    }
+
+    @Override
+    public boolean isFull(int shard) {
+        return countOf(shard)[0] >= mostInShard;
+    }
+
+    /**
+     * Offers a segment's next document. It moves there if its text is that of a state which views may show, and which has been
+     * applied here. So a segment from anywhere, at any time, changes no document.
+     */
+    void offer(TableSegment segment) throws IOException {
+        last = null;
+        int doc = segment.installed++;
+        Row offered = segment.reader.row(doc);
+        Key key = offered.key();
+        Pending waiting = pending.get(key);
+        Place old = shown.find(key);
+        Row row;
+        if (waiting != null && canShow(offered, waiting.row)) {
+            row = waiting.row;
+            pending.remove(waiting);
+        } else if (waiting != null && waiting.since <= offered.seqNo() && offered.seqNo() < waiting.row.seqNo()) {
+            // Its text has changed again. Without this, a document that changes all the time would never be shown.
+            row = offered;
+            long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
+            pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
+        } else if (old != null && canShow(offered, old.row())) {
+            row = old.row();
+        } else {
+            return;
+        }
+        if (old != null) {
+            shown.kill(old.segment(), old.doc());
+        }
+        shown.revive(segment, doc);
+        if (!row.isSameAs(offered)) {
+            shown.change(new Place(segment, doc, offered), row, mappingOf(row.scope()));
+        }
+    }
+
+    /** A later row may have fields that are not known here yet, whose columns could not be put right. */
+    private static boolean canShow(Row offered, Row wanted) {
+        return offered.hasTextOf(wanted) && offered.seqNo() <= wanted.seqNo();
+    }
+
+    private void learn(Mapping mapping) {
+        Mapping known = mappings.get(mapping.index());
+        if (known == null || known.version() < mapping.version()) {
+            mappings.put(mapping.index(), mapping);
+        }
+    }
+
+    /** Null for notes, and for an index that was deleted long before this copy came to its drop. */
+    @Nullable
+    Mapping mappingOf(String scope) {
+        Mapping known = mappings.get(scope);
+        return known != null || scope.equals(Notes.INDEX) ? known : mappingsAtOpening.apply(scope);
+    }
+
+    void setCount(int shard, long documents) {
+        counts.put(shard, new long[] {documents});
+    }
+
+    long count(int shard) {
+        return countOf(shard)[0];
+    }
+
+    private long[] countOf(int shard) {
+        return requireNonNull(counts.get(shard));
+    }
+}

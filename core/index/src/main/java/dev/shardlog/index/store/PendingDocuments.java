@@ -1,0 +1,126 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.Row;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The documents whose present text is in no segment yet, oldest first. */
+final class PendingDocuments {
+    /** The {@link Pending#since} of a note, which no search waits for. */
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final int OVERHEAD_BYTES = 256;
+
+    static final class Pending {
+        final Key key;
+        final int shard;
+        Row row;
+        byte[] text;
+
+        /** Views show every write to the document below this position. */
+        long since;
+
+        /** Whether a job is indexing this text. */
+        boolean frozen;
+
+        private Pending(Key key, Row row, byte[] text, long since) {
+            this.key = key;
+            this.shard = row.shard();
+            this.row = row;
+            this.text = text;
+            this.since = since;
+        }
+
+        long bytes() {
+            return OVERHEAD_BYTES + row.bytes().length + text.length;
+        }
+    }
+
+    private final Map<Key, Pending> byKey = new LinkedHashMap<>();
+
+    /** By shard, the least {@link Pending#since}. */
+    private final Map<Integer, Long> oldest = new HashMap<>();
+
+    private boolean oldestIsStale;
+    private long bytes;
+    private long frozenBytes;
+
+    @Nullable
+    Pending get(Key key) {
+        return byKey.get(key);
+    }
+
+    Collection<Pending> all() {
+        return byKey.values();
+    }
+
+    void add(Key key, Row row, byte[] text, long since) {
+        Pending pending = new Pending(key, row, text, since);
+        byKey.put(key, pending);
+        count(pending, 1);
+        oldest.merge(pending.shard, since, Math::min);
+    }
+
+    /** @param text null if it is the same */
+    void change(Pending pending, Row row, byte @Nullable [] text) {
+        count(pending, -1);
+        pending.row = row;
+        if (text != null) {
+            pending.text = text;
+            pending.frozen = false;
+        }
+        count(pending, 1);
+    }
+
+    void freeze(Pending pending) {
+        pending.frozen = true;
+        frozenBytes += pending.bytes();
+    }
+
+    void remove(Pending pending) {
+        byKey.remove(pending.key);
+        count(pending, -1);
+        noteLeaving(pending);
+    }
+
+    /** Notes that views show more of its writes, though not the last. */
+    void showUpTo(Pending pending, long position) {
+        noteLeaving(pending);
+        pending.since = position;
+    }
+
+    private void noteLeaving(Pending pending) {
+        oldestIsStale |= pending.since != NEVER && pending.since == oldest.getOrDefault(pending.shard, NEVER);
+    }
+
+    private void count(Pending pending, int sign) {
+        bytes += sign * pending.bytes();
+        frozenBytes += pending.frozen ? sign * pending.bytes() : 0;
+    }
+
+    /** The position of the shard's first write that views do not show, or {@link #NEVER}. */
+    long firstUnshown(int shard) {
+        if (oldestIsStale) {
+            oldestIsStale = false;
+            oldest.clear();
+            for (Pending pending : byKey.values()) {
+                if (pending.since < oldest.getOrDefault(pending.shard, NEVER)) {
+                    oldest.put(pending.shard, pending.since);
+                }
+            }
+        }
+        return oldest.getOrDefault(shard, NEVER);
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    long unfrozenBytes() {
+        return bytes - frozenBytes;
+    }
+}

@@ -1,0 +1,148 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.index.columns.LiveColumns;
+import dev.shardlog.index.columns.View;
+import dev.shardlog.index.files.PageCache;
+import dev.shardlog.index.sources.Dictionaries;
+import dev.shardlog.index.sources.Dictionary;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.SourceFile;
+import dev.shardlog.index.sources.SourceWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.SerialMergeScheduler;
+import org.apache.lucene.index.SlowCodecReaderWrapper;
+import org.apache.lucene.index.TieredMergePolicy;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Writes segments, from documents or from other segments. Any number of threads may call. */
+final class SegmentBuilder {
+    /** Up to here, saving file descriptors is worth one more copy. */
+    private static final double COMPOUND_MIB = 16;
+
+    /** Lucene must not divide a batch, whose size is bounded by the caller. */
+    private static final double WHOLE_BATCH_MIB = 1900;
+
+    /** @param mapping null if its index has been deleted */
+    record Input(Row row, byte[] text, @Nullable Mapping mapping) {}
+
+    /** A segment to merge, with its columns and its rows at the same instant. */
+    record Part(StoredSegment segment, View.Leaf leaf, ChangedRows.Frozen changed) {}
+
+    private final SharedFiles files;
+    private final LiveColumns columns;
+    private final Dictionaries dictionaries = new Dictionaries();
+
+    SegmentBuilder(SharedFiles files, LiveColumns columns) {
+        this.files = files;
+        this.columns = columns;
+    }
+
+    StoredSegment invert(String id, List<Input> inputs, Map<Integer, Long> positions) throws IOException {
+        long bytes = inputs.stream().mapToLong(input -> input.text().length).sum();
+        Dictionary dictionary = dictionaries.choose(
+                inputs.size(), bytes, index -> inputs.get(index).text());
+        try (Inverter inverter = new Inverter()) {
+            return write(id, inverter, inputs.size(), dictionary, positions, (index, sources) -> {
+                for (Input input : inputs) {
+                    index.addDocument(inverter.fieldsOf(input.row(), input.text(), input.mapping()));
+                    sources.add(input.row(), input.text());
+                }
+            });
+        }
+    }
+
+    /** The live documents keep their order, and their changes become part of them. */
+    StoredSegment merge(String id, List<Part> parts, Map<Integer, Long> positions) throws IOException {
+        int documents = parts.stream().mapToInt(part -> part.leaf().liveCount()).sum();
+        return write(
+                id,
+                null,
+                documents,
+                dictionaryFor(parts),
+                positions,
+                (index, sources) -> PageCache.passingThrough(() -> copy(parts, index, sources)));
+    }
+
+    private static void copy(List<Part> parts, IndexWriter index, SourceWriter sources) throws IOException {
+        List<CodecReader> readers = new ArrayList<>();
+        for (Part part : parts) {
+            readers.add(SlowCodecReaderWrapper.wrap(new LiveFields(part.leaf().current())));
+            SourceFile.Reader reader = part.segment().sources().newReader();
+            DocIdSetIterator docs = new BitSetIterator(part.leaf().live(), 0);
+            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                SourceFile.Entry entry = reader.entry(doc);
+                sources.copy(part.changed().rowOf(doc, entry), entry);
+            }
+        }
+        index.addIndexes(readers.toArray(CodecReader[]::new));
+    }
+
+    private Dictionary dictionaryFor(List<Part> parts) throws IOException {
+        List<SourceFile> all =
+                parts.stream().map(part -> part.segment().sources()).toList();
+        return dictionaries.choose(
+                all.stream().mapToInt(SourceFile::documents).sum(),
+                all.stream().mapToLong(SourceFile::textBytes).sum(),
+                index -> {
+                    int part = 0;
+                    int doc = index;
+                    for (; doc >= all.get(part).documents(); part++) {
+                        doc -= all.get(part).documents();
+                    }
+                    return all.get(part).newReader().entry(doc).text();
+                });
+    }
+
+    private interface Filler {
+        void fill(IndexWriter index, SourceWriter sources) throws IOException;
+    }
+
+    private StoredSegment write(
+            String id,
+            @Nullable Analyzer analyzer,
+            int documents,
+            Dictionary dictionary,
+            Map<Integer, Long> positions,
+            Filler filler)
+            throws IOException {
+        SegmentFolder folder = new SegmentFolder(files, id, List.of());
+        TieredMergePolicy compound = new TieredMergePolicy();
+        compound.setNoCFSRatio(1);
+        compound.setMaxCFSSegmentSizeMB(COMPOUND_MIB);
+        IndexWriterConfig config = new IndexWriterConfig(analyzer)
+                .setMergePolicy(compound)
+                .setMergeScheduler(new SerialMergeScheduler())
+                .setRAMBufferSizeMB(WHOLE_BATCH_MIB)
+                .setCommitOnClose(false);
+        try {
+            try (IndexWriter index = new IndexWriter(folder, config);
+                    SourceWriter sources = new SourceWriter(
+                            folder.createOutput(StoredSegment.SOURCES, IOContext.DEFAULT), documents, dictionary)) {
+                filler.fill(index, sources);
+                sources.finish(positions);
+                index.commit();
+            }
+            return open(id, folder.names());
+        } catch (IOException | RuntimeException failed) {
+            IOUtils.deleteFilesIgnoringExceptions(folder, folder.names());
+            throw failed;
+        }
+    }
+
+    /** Does all that would hold up the thread that installs it. */
+    StoredSegment open(String id, List<String> names) throws IOException {
+        return StoredSegment.open(files, columns, id, names);
+    }
+}

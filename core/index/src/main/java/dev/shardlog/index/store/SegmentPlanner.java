@@ -1,0 +1,189 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.index.columns.View;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.SourceFile;
+import dev.shardlog.index.store.PendingDocuments.Pending;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the jobs that build segments, and remembers each until its result is installed. It is for the table's thread. */
+final class SegmentPlanner {
+    /** Merges that run together differ in size by at least this, so small segments never wait for a large merge. */
+    private static final int SMALLER = 3;
+
+    /** Beyond one for each gibibyte. Every search, and every new key, visits them all. */
+    private static final int MOST_SEGMENTS = 100;
+
+    private record Merge(List<TableSegment> inputs, long bytes) {}
+
+    /** A changed row to index again. */
+    private record Changed(int doc, Row row, @Nullable Mapping mapping) {}
+
+    private final SharedFiles files;
+    private final SegmentBuilder builder;
+    private final DocumentTable table;
+    private final ShownDocuments shown;
+    private final PendingDocuments pending;
+    private final long mostFields;
+    private final MergeRules rules;
+
+    /** By the id of the segment to be. */
+    private final Map<String, Merge> merges = new HashMap<>();
+
+    private final Set<String> reliefs = new HashSet<>();
+
+    SegmentPlanner(
+            SharedFiles files,
+            SegmentBuilder builder,
+            DocumentTable table,
+            ShownDocuments shown,
+            PendingDocuments pending,
+            long mostFields) {
+        this.files = files;
+        this.builder = builder;
+        this.table = table;
+        this.shown = shown;
+        this.pending = pending;
+        this.mostFields = mostFields;
+        this.rules = new MergeRules(mostFields);
+    }
+
+    /** The oldest pending documents that no job has, until they pass so many bytes. */
+    @Nullable
+    SegmentJob freeze(long mostBytes, Map<Integer, Long> applied) {
+        List<SegmentBuilder.Input> inputs = new ArrayList<>();
+        BatchWidth width = new BatchWidth(mostFields);
+        long bytes = 0;
+        for (Pending next : pending.all()) {
+            if (bytes >= mostBytes || width.isFull()) {
+                break;
+            }
+            if (!next.frozen) {
+                pending.freeze(next);
+                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, width)));
+                bytes += next.bytes();
+            }
+        }
+        if (inputs.isEmpty()) {
+            return null;
+        }
+        String id = files.newId();
+        return new SegmentJob(width.fields(), () -> builder.invert(id, inputs, applied));
+    }
+
+    private @Nullable Mapping mappingOf(Row row, BatchWidth width) {
+        Mapping mapping = table.mappingOf(row.scope());
+        if (mapping != null) {
+            width.add(mapping, row.bytes().length + row.textBytes());
+        }
+        return mapping;
+    }
+
+    /** Empty if no merge is due. */
+    List<TableSegment> dueMerge() {
+        long running = merges.values().stream().mapToLong(Merge::bytes).min().orElse(Long.MAX_VALUE);
+        return rules.choose(shown.segments(), running / SMALLER);
+    }
+
+    /** Empty if no merge would free the memory of any field. */
+    List<TableSegment> dueCompaction() throws IOException {
+        return Compaction.best(
+                        shown.segments().stream().filter(TableSegment::isFree).toList(), mostFields)
+                .segments();
+    }
+
+    boolean isMerging() {
+        return !merges.isEmpty();
+    }
+
+    /** Whether new segments should wait for the merges that are running. */
+    boolean isCrowded() {
+        return isMerging()
+                && shown.segments().size() > MOST_SEGMENTS
+                && shown.segments().size() > MOST_SEGMENTS + (MergeRules.bytesOf(shown.segments()) >> 30);
+    }
+
+    /** Takes over a view that shows the table as it is now. */
+    SegmentJob merge(List<TableSegment> inputs, View view, Map<Integer, Long> searchable) {
+        String id = files.newId();
+        merges.put(id, new Merge(inputs, MergeRules.bytesOf(inputs)));
+        List<SegmentBuilder.Part> parts = new ArrayList<>();
+        // The largest come first, so that their dictionaries are the ones that are kept.
+        for (View.Leaf leaf : view.leaves()) {
+            for (TableSegment input : inputs) {
+                if (input.stored.columns().equals(leaf.segment())) {
+                    input.merging = true;
+                    parts.add(new SegmentBuilder.Part(input.stored, leaf, input.changed.freeze()));
+                }
+            }
+        }
+        parts.sort(Comparator.comparingInt(part -> -part.leaf().liveCount()));
+        return new SegmentJob(
+                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), () -> {
+                    try (view) {
+                        return builder.merge(id, parts, searchable);
+                    }
+                });
+    }
+
+    int reliefsRunning() {
+        return reliefs.size();
+    }
+
+    /** Indexes changed documents again, so that their rows leave the heap. It takes each segment's in turn, which are the oldest. */
+    @Nullable
+    SegmentJob relieve(long mostBytes, Map<Integer, Long> searchable) throws IOException {
+        TableSegment fullest = shown.segments().stream()
+                .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
+                .orElse(null);
+        if (fullest == null || fullest.changed.bytes() == 0) {
+            return null;
+        }
+        List<Changed> chosen = new ArrayList<>();
+        BatchWidth width = new BatchWidth(mostFields);
+        long[] bytes = new long[1];
+        for (int from = fullest.relieved; chosen.isEmpty(); from = 0) {
+            fullest.changed.freeze().forEach(from, (doc, row) -> {
+                chosen.add(new Changed(doc, row, mappingOf(row, width)));
+                bytes[0] += row.bytes().length + row.textBytes();
+                return bytes[0] < mostBytes && !width.isFull();
+            });
+        }
+        fullest.relieved = chosen.getLast().doc() + 1;
+        String id = files.newId();
+        reliefs.add(id);
+        StoredSegment stored = fullest.stored.retain();
+        return new SegmentJob(width.fields(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
+    }
+
+    private static List<SegmentBuilder.Input> withTexts(List<Changed> chosen, StoredSegment stored) throws IOException {
+        try {
+            SourceFile.Reader reader = stored.sources().newReader();
+            List<SegmentBuilder.Input> inputs = new ArrayList<>();
+            for (Changed each : chosen) {
+                inputs.add(new SegmentBuilder.Input(
+                        each.row(), reader.entry(each.doc()).text(), each.mapping()));
+            }
+            return inputs;
+        } finally {
+            stored.release();
+        }
+    }
+
+    void noteInstalled(String id) {
+        reliefs.remove(id);
+        Merge merge = merges.remove(id);
+        if (merge != null) {
+            merge.inputs().forEach(input -> input.merging = false);
+        }
+    }
+}

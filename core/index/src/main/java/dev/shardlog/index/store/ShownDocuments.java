@@ -1,0 +1,127 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.index.columns.LiveColumns;
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.store.TableSegment.Place;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the next view will show: the segments, in which a key is live at most once, with their rows and columns kept in step. */
+final class ShownDocuments {
+    private final LiveColumns columns;
+    private final ColumnChanges columnChanges;
+
+    /** Largest first, since most keys are there. */
+    private final List<TableSegment> segments = new ArrayList<>();
+
+    private long changedBytes;
+    private boolean unpublished;
+
+    ShownDocuments(LiveColumns columns) {
+        this.columns = columns;
+        this.columnChanges = new ColumnChanges(columns);
+    }
+
+    List<TableSegment> segments() {
+        return segments;
+    }
+
+    @Nullable
+    TableSegment withId(String id) {
+        return segments.stream()
+                .filter(segment -> segment.stored.id().equals(id))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Takes over the caller's reference. None of its documents is live yet. */
+    TableSegment add(StoredSegment stored) throws IOException {
+        TableSegment segment = new TableSegment(stored);
+        columns.add(stored.columns());
+        segments.add(segment);
+        segments.sort(Comparator.comparingInt(each -> -each.stored.documents()));
+        return segment;
+    }
+
+    /** Removes the segments that have nothing live and never will. The caller releases them. */
+    List<StoredSegment> dropEmpty() throws IOException {
+        List<StoredSegment> dropped = new ArrayList<>();
+        for (int i = segments.size() - 1; i >= 0; i--) {
+            TableSegment segment = segments.get(i);
+            if (segment.liveCount == 0 && segment.isInstalled()) {
+                segments.remove(i);
+                columns.drop(segment.stored.columns());
+                dropped.add(segment.stored);
+                unpublished = true;
+            }
+        }
+        return dropped;
+    }
+
+    @Nullable
+    Place find(Key key) throws IOException {
+        for (int i = 0; i < segments.size(); i++) {
+            TableSegment segment = segments.get(i);
+            Place place = segment.liveCount == 0 ? null : segment.find(key);
+            if (place != null) {
+                return place;
+            }
+        }
+        return null;
+    }
+
+    /** Makes a document live for the first time, with the row that it was indexed with. */
+    void revive(TableSegment segment, int doc) throws IOException {
+        segment.live.set(doc);
+        segment.liveCount++;
+        unpublished = true;
+        columns.revive(segment.stored.columns(), doc);
+    }
+
+    void kill(TableSegment segment, int doc) throws IOException {
+        segment.live.clear(doc);
+        segment.liveCount--;
+        unpublished = true;
+        columns.kill(segment.stored.columns(), doc);
+        if (segment.changed.get(doc) != null) {
+            setRow(segment, doc, null);
+        }
+    }
+
+    /**
+     * Shows another row with the same text.
+     *
+     * @param mapping null if no search can ask for the document's fields
+     */
+    void change(Place place, Row row, @Nullable Mapping mapping) throws IOException {
+        setRow(place.segment(), place.doc(), row);
+        place.segment().noteUnsaved(place.doc());
+        unpublished = true;
+        if (mapping != null) {
+            columnChanges.change(place.segment().stored.columns(), place.doc(), mapping, place.row(), row);
+        }
+    }
+
+    private void setRow(TableSegment segment, int doc, @Nullable Row row) {
+        changedBytes -= segment.changed.bytes();
+        segment.changed.set(doc, row);
+        changedBytes += segment.changed.bytes();
+    }
+
+    void publish() throws IOException {
+        if (unpublished) {
+            unpublished = false;
+            columns.publish();
+        }
+    }
+
+    /** The heap that changed rows take. */
+    long changedBytes() {
+        return changedBytes;
+    }
+}

@@ -1,0 +1,30 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Mapping;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link IndexStore} is opened with.
+ *
+ * @param shards in rising order, which is that of every array of positions
+ * @param mappings by scope, from a state of the metadata that is no older than the files
+ * @param seed random, and new each time: the ids of segments come from it
+ * @param pendingBytes the heap for documents whose text is not indexed yet
+ * @param changedBytes the heap for rows that have changed since they were indexed
+ * @param mostFieldsInMerge how many Lucene fields the heap has room to write at once
+ * @param mostDocuments in equal shares for the shards
+ */
+public record StoreOptions(
+        String clusterId,
+        List<Integer> shards,
+        Function<String, @Nullable Mapping> mappings,
+        long seed,
+        long pendingBytes,
+        long changedBytes,
+        long mostFieldsInMerge,
+        long mostDocuments) {
+    /** A search numbers the documents of its segments with 31 bits, and some of them are dead. */
+    public static final long MOST_DOCUMENTS = 1_000_000_000;
+}

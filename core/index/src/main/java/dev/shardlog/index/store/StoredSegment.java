@@ -1,0 +1,173 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.index.columns.Documents;
+import dev.shardlog.index.columns.LiveColumns;
+import dev.shardlog.index.columns.SegmentColumns;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.SourceFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.ConjunctionUtils;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Documents that were indexed together: a Lucene index of one segment with no deletions, and a {@link SourceFile}. It never
+ * changes, needs no other file, and means the same on every copy of a partition. Any thread may use it while it holds a
+ * reference, and the last {@link #release} deletes the files, unless a checkpoint has them.
+ */
+public final class StoredSegment {
+    static final String SOURCES = "docs";
+
+    private final String id;
+    private final List<IndexFiles.Identity> files;
+    private final CodecReader reader;
+    private final SourceFile sources;
+    private final long bytes;
+    private final int fields;
+    private final ChangedRows changed;
+    private final SegmentColumns columns;
+
+    private StoredSegment(
+            String id, List<IndexFiles.Identity> files, CodecReader reader, SourceFile sources, LiveColumns all)
+            throws IOException {
+        this.id = id;
+        this.files = List.copyOf(files);
+        this.reader = reader;
+        this.sources = sources;
+        this.bytes = files.stream().mapToLong(IndexFiles.Identity::length).sum();
+        this.fields = reader.getFieldInfos().size();
+        ChangedRows rows = new ChangedRows(sources.documents());
+        this.changed = rows;
+        this.columns = all.prepare(reader, () -> new Shown(sources, rows.freeze()));
+    }
+
+    /** Its documents as one view shows them. */
+    private record Shown(SourceFile sources, ChangedRows.Frozen changed) implements Documents {
+        @Override
+        public Document read(int doc) throws IOException {
+            SourceFile.Entry entry = sources.newReader().entry(doc);
+            return changed.rowOf(doc, entry).with(entry.text());
+        }
+
+        @Override
+        public String id(int doc) throws IOException {
+            Row row = changed.get(doc);
+            return (row != null ? row : sources.newReader().row(doc)).id();
+        }
+    }
+
+    /** The caller gets one reference. */
+    static StoredSegment open(SharedFiles shared, LiveColumns columns, String id, List<String> names)
+            throws IOException {
+        SegmentFolder folder = new SegmentFolder(shared, id, names);
+        List<IndexFiles.Identity> files = new ArrayList<>();
+        for (String name : names) {
+            files.add(IndexFiles.identify(shared.folder(), name));
+        }
+        IndexInput in = folder.openInput(SOURCES, IOContext.DEFAULT);
+        try (DirectoryReader index = DirectoryReader.open(folder)) {
+            SourceFile sources = new SourceFile(in);
+            if (index.leaves().size() != 1 || index.numDocs() != sources.documents() || index.hasDeletions()) {
+                throw new CorruptIndexException("its index and its sources do not belong together", id);
+            }
+            CodecReader reader = (CodecReader) index.leaves().getFirst().reader();
+            StoredSegment segment = new StoredSegment(id, files, reader, sources, columns);
+            shared.hold(names);
+            reader.getReaderCacheHelper().addClosedListener(key -> {
+                IOUtils.closeWhileHandlingException(sources);
+                shared.release(names);
+            });
+            reader.incRef();
+            return segment;
+        } catch (IOException | RuntimeException unreadable) {
+            IOUtils.closeWhileHandlingException(in);
+            throw unreadable;
+        }
+    }
+
+    public String id() {
+        return id;
+    }
+
+    public List<IndexFiles.Identity> files() {
+        return files;
+    }
+
+    List<String> names() {
+        return files.stream().map(IndexFiles.Identity::name).toList();
+    }
+
+    /** By shard. Each document reflects every write to it below these. */
+    public Map<Integer, Long> positions() {
+        return sources.positions();
+    }
+
+    public int documents() {
+        return sources.documents();
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    /** How many Lucene fields it has. */
+    public int fields() {
+        return fields;
+    }
+
+    public StoredSegment retain() {
+        reader.incRef();
+        return this;
+    }
+
+    boolean tryRetain() {
+        return reader.tryIncRef();
+    }
+
+    public void release() throws IOException {
+        reader.decRef();
+    }
+
+    CodecReader reader() {
+        return reader;
+    }
+
+    SourceFile sources() {
+        return sources;
+    }
+
+    /** This and {@link #columns} belong to the table that it is installed in. */
+    ChangedRows changed() {
+        return changed;
+    }
+
+    SegmentColumns columns() {
+        return columns;
+    }
+
+    /** Live or not. */
+    DocIdSetIterator documentsOf(int shard) throws IOException {
+        return documentsWith(Schema.shardTerm(shard));
+    }
+
+    DocIdSetIterator documentsOf(int shard, String scope) throws IOException {
+        return ConjunctionUtils.intersectIterators(
+                List.of(documentsOf(shard), documentsWith(new Term(Schema.INDEX, scope))));
+    }
+
+    private DocIdSetIterator documentsWith(Term term) throws IOException {
+        PostingsEnum docs = reader.postings(term, PostingsEnum.NONE);
+        return docs == null ? DocIdSetIterator.empty() : docs;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.sources.SourceFile;
+import java.io.IOException;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A segment as part of a {@link DocumentTable}: which of its documents are live there, and which of those have changed. */
+final class TableSegment {
+    /** A live document, and its row as views show it. */
+    record Place(TableSegment segment, int doc, Row row) {}
+
+    final StoredSegment stored;
+    final FixedBitSet live;
+    final ChangedRows changed;
+    final SourceFile.Reader reader;
+
+    int liveCount;
+
+    /** The documents from here on have not been offered to the table yet, so they have never been live. */
+    int installed;
+
+    /** Whether a merge is reading it, or the result of one is being installed. */
+    boolean merging;
+
+    /** Where the next search for changed rows to index again begins. */
+    int relieved;
+
+    /** The rows that have changed since the last checkpoint. */
+    private @Nullable FixedBitSet unsaved;
+
+    private @Nullable Key sought;
+    private @Nullable Row found;
+    private final SourceFile.Candidate hasKey = this::hasKey;
+
+    TableSegment(StoredSegment segment) throws IOException {
+        this.stored = segment;
+        this.live = new FixedBitSet(segment.documents());
+        this.changed = segment.changed();
+        this.reader = segment.sources().newReader();
+    }
+
+    boolean isInstalled() {
+        return installed == stored.documents();
+    }
+
+    /** Whether a merge may take it. */
+    boolean isFree() {
+        return isInstalled() && !merging && liveCount > 0;
+    }
+
+    long liveBytes() {
+        return (long) ((double) stored.bytes() * liveCount / stored.documents());
+    }
+
+    Row rowOf(int doc) throws IOException {
+        Row row = changed.get(doc);
+        return row != null ? row : reader.row(doc);
+    }
+
+    @Nullable
+    Place find(Key key) throws IOException {
+        sought = key;
+        int doc = reader.find(key, hasKey);
+        return doc < 0 || found == null ? null : new Place(this, doc, found);
+    }
+
+    private boolean hasKey(int doc) throws IOException {
+        found = live.get(doc) ? rowOf(doc) : null;
+        return found != null && sought != null && found.has(sought);
+    }
+
+    void noteUnsaved(int doc) {
+        if (unsaved == null) {
+            unsaved = new FixedBitSet(live.length());
+        }
+        unsaved.set(doc);
+    }
+
+    /** Null if there are none. */
+    @Nullable
+    FixedBitSet takeUnsaved() {
+        FixedBitSet taken = unsaved;
+        unsaved = null;
+        return taken;
+    }
+}

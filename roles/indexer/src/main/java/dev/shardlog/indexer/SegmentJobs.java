@@ -1,0 +1,205 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Trigger;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Builds a replica's segments, and has the apply lane install them. A <b>refresh</b> indexes the pending documents, on as many
+ * lanes as they need. Merges run beside it. It lives on the loop.
+ */
+final class SegmentJobs {
+    private static final Duration ROOM_RETRY = Duration.ofMillis(200);
+    private static final int REFUSALS_TO_REPORT = 50;
+
+    /** About a quarter of a second's work. */
+    private static final long BYTES_PER_LANE = 2 << 20;
+
+    /** A job with more fields has the node to itself. */
+    private static final long WIDE_FIELDS = 8_000;
+
+    /** The lanes of a partition's jobs, which outlive its replicas. A thread starts only when its lane is first used. */
+    record Lanes(List<Worker> refresh, List<Worker> merge) {
+        private static final int REFRESH = 6;
+        private static final int MERGE = 4;
+
+        static Lanes of(Loop loop, int partition) {
+            return new Lanes(workers(loop, "invert-" + partition, REFRESH), workers(loop, "merge-" + partition, MERGE));
+        }
+
+        private static List<Worker> workers(Loop loop, String name, int count) {
+            return IntStream.range(0, count)
+                    .mapToObj(n -> loop.worker(name + "-" + n))
+                    .toList();
+        }
+    }
+
+    /** @param more whether documents were left for the next */
+    private record Refresh(List<SegmentJob> jobs, long fields, boolean more) {}
+
+    private final IndexerContext around;
+    private final Replica replica;
+    private final IndexStore store;
+    private final Applier applier;
+    private final Lanes lanes;
+    private final Deque<Worker> idleMergeLanes;
+    private final FieldMemory.Share fields;
+    private final Trigger refreshSoon;
+    private final long bufferBytes;
+    private long unfrozenBytes;
+    private int building;
+    private boolean refreshing;
+    private boolean due;
+    private boolean awaited;
+    private boolean planning;
+    private boolean closed;
+
+    SegmentJobs(IndexerContext around, Replica replica, Applier applier, Lanes lanes, long bufferBytes) {
+        this.around = around;
+        this.replica = replica;
+        this.store = replica.store();
+        this.applier = applier;
+        this.lanes = lanes;
+        this.idleMergeLanes = new ArrayDeque<>(lanes.merge());
+        this.fields = around.fields().shareOf(store);
+        this.bufferBytes = bufferBytes;
+        this.refreshSoon = new Trigger(around.loop(), around.tuning().refreshPeriod(), () -> {
+            due = true;
+            refresh();
+        });
+    }
+
+    /**
+     * Hears how the store stands after a round of applying.
+     *
+     * @param searchWaits whether a search waits for pending documents
+     */
+    void update(Applier.Standing standing, boolean searchWaits) {
+        unfrozenBytes = standing.unfrozenBytes();
+        if (unfrozenBytes > 0) {
+            refreshSoon.request();
+        }
+        awaited(searchWaits);
+        if (standing.installed()) {
+            planMerges();
+        }
+    }
+
+    void awaited(boolean searchWaits) {
+        awaited = searchWaits;
+        refresh();
+    }
+
+    private void refresh() {
+        if (closed || refreshing || unfrozenBytes == 0 || !(due || awaited || unfrozenBytes >= bufferBytes / 2)) {
+            return;
+        }
+        refreshing = true;
+        replica.onApplyLane(() -> applier.whole(this::freeze), frozen -> {
+            due = frozen.more();
+            unfrozenBytes = due ? unfrozenBytes : 0;
+            if (frozen.jobs().isEmpty()) {
+                around.loop().schedule(due ? ROOM_RETRY : Duration.ZERO, this::endRefresh);
+            } else {
+                start(frozen);
+            }
+        });
+    }
+
+    /** On the apply lane. */
+    private Refresh freeze() {
+        long bytes = store.unfrozenBytes();
+        int count = Math.clamp(
+                Math.ceilDiv(bytes, BYTES_PER_LANE), 1, lanes.refresh().size());
+        List<SegmentJob> jobs = new ArrayList<>();
+        long width = 0;
+        while (jobs.size() < count && width < WIDE_FIELDS) {
+            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count));
+            if (job == null) {
+                break;
+            }
+            jobs.add(job);
+            width += job.fields();
+        }
+        return new Refresh(jobs, width, store.unfrozenBytes() > 0);
+    }
+
+    private void start(Refresh refresh) {
+        if (closed) {
+            return;
+        }
+        if (!fields.reserve(refresh.fields())) {
+            around.loop().schedule(ROOM_RETRY, () -> start(refresh));
+            return;
+        }
+        building = refresh.jobs().size();
+        for (int i = 0; i < refresh.jobs().size(); i++) {
+            run(refresh.jobs().get(i), lanes.refresh().get(i), () -> {
+                if (--building == 0) {
+                    fields.release();
+                    endRefresh();
+                }
+            });
+        }
+    }
+
+    private void endRefresh() {
+        refreshing = false;
+        refresh();
+    }
+
+    /** Starts what is due. Call after a segment has been installed, and now and then. */
+    void planMerges() {
+        if (closed || planning || idleMergeLanes.isEmpty()) {
+            return;
+        }
+        planning = true;
+        int most = idleMergeLanes.size();
+        boolean shortOfMemory = around.fields().isShort();
+        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory)), jobs -> {
+            planning = false;
+            for (SegmentJob job : jobs) {
+                Worker lane = idleMergeLanes.pop();
+                run(job, job.fields() > WIDE_FIELDS ? around.wideMerges() : lane, () -> idleMergeLanes.push(lane));
+            }
+        });
+    }
+
+    /** On the apply lane. */
+    private List<SegmentJob> dueMerges(int most, boolean shortOfMemory) throws IOException {
+        List<SegmentJob> jobs = new ArrayList<>();
+        while (jobs.size() < most) {
+            SegmentJob job = shortOfMemory ? store.nextCompaction() : null;
+            job = job != null ? job : store.nextMerge();
+            job = job != null ? job : store.nextRelief();
+            if (job == null) {
+                break;
+            }
+            jobs.add(job);
+        }
+        return jobs;
+    }
+
+    private void run(SegmentJob job, Worker lane, Runnable then) {
+        replica.step(lane, job.build()::get, segment -> replica.install(segment, then));
+    }
+
+    /** Whether a refresh has long found no room for its fields. */
+    boolean lacksMemory() {
+        return fields.refusals() >= REFUSALS_TO_REPORT;
+    }
+
+    void close() {
+        closed = true;
+        fields.close();
+    }
+}
