@@ -6,7 +6,6 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
-import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
@@ -73,8 +72,7 @@ public final class Indexer {
                 log,
                 bucket,
                 folders,
-                new PageCache(tuning.cacheBytes()),
-                new TieHashes(),
+                new PageCache(tuning.pageBytes()),
                 new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
@@ -86,7 +84,7 @@ public final class Indexer {
         this.searches = new Searches(
                 new SearchWorkers(loop, tuning.searchLanes(), () -> behind),
                 new SearchMemory(tuning.searchBytes()),
-                around.ties());
+                tuning.cacheBytes() - tuning.pageBytes());
         network.serve(
                 IndexerMessages.GetDocument.class,
                 get -> hosted.ofShard(get.shard()).replica().get(get));

@@ -4,7 +4,6 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.PageCache;
-import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import org.slf4j.Logger;
@@ -24,7 +23,6 @@ record IndexerContext(
         Bucket bucket,
         IndexFolders folders,
         PageCache pages,
-        TieHashes ties,
         FieldMemory fields,
         IndexerTuning tuning,
         Mappings mappings,

@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param refreshPeriod the least time between a partition's refreshes, unless a search is waiting for one
  * @param bufferBytes the budget for each of: pages not yet applied, pending documents, and those being indexed
- * @param cacheBytes the budget for checked pages of Lucene's files
+ * @param cacheBytes the budget for checked pages of files, and for what searches keep of segments
  * @param packBytes the size of a snapshot's objects
  * @param searchBytes the budget for all the searches that are queued or running
  * @param fieldBytes the {@link FieldMemory}. It is the most that the heap could bear, and ordinary indexes use little of it
@@ -26,6 +26,11 @@ public record IndexerTuning(
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
         this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30, 4 * bufferBytes);
+    }
+
+    /** The pages' part of the cache. Searches read most things only once from the files. */
+    long pageBytes() {
+        return cacheBytes / 4;
     }
 
     /** The budget for changed rows, of a partition that has so much of {@link #bufferBytes}. */

@@ -1,11 +1,11 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.index.columns.View;
 import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
 import dev.shardlog.index.search.SegmentWorkers;
 import dev.shardlog.index.search.Translator;
 import dev.shardlog.index.store.IndexStore;
-import dev.shardlog.index.store.TieHashes;
 import dev.shardlog.query.Bugs;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.SearchMemory;
@@ -16,38 +16,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /** Runs searches on a few lanes. A search treats all its partitions as one index, so it keeps one list of hits. */
 final class Searches {
 
     /** Visiting this many documents takes several times as long as waking a thread. */
-    private static final int DOCUMENTS_PER_THREAD = 10_000;
+    private static final int DOCUMENTS_PER_THREAD = 200_000;
 
     private interface Job<T> {
-        T run(IndexReader partitions, Budget budget) throws IOException;
+        T run(List<View> partitions, Budget budget) throws IOException;
     }
 
     private final SearchWorkers lanes;
     private final Finder finder;
     private final SearchMemory memory;
 
-    Searches(SearchWorkers lanes, SearchMemory memory, TieHashes ties) {
+    Searches(SearchWorkers lanes, SearchMemory memory, long cacheBytes) {
         this.memory = memory;
         this.lanes = lanes;
         this.finder = new Finder(
-                new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD), ties);
+                new SegmentWorkers(lanes::offer, Math.max(1, lanes.count() - 1), DOCUMENTS_PER_THREAD), cacheBytes);
     }
 
     /** @param replicas gives them once they can answer */
     CompletableFuture<IndexerMessages.Surveyed> survey(
             IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.asker(), replicas, (reader, budget) -> finder.survey(reader, asked.search(), budget))
+        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, asked.search(), budget))
                 .thenApply(counted -> new IndexerMessages.Surveyed(
                         counted, lanes.loadOf(asked.asker().token())));
     }
@@ -57,7 +56,7 @@ final class Searches {
         return run(
                         asked.asker(),
                         replicas,
-                        (reader, budget) -> finder.search(reader, asked.search(), asked.statistics(), budget))
+                        (views, budget) -> finder.search(views, asked.search(), asked.statistics(), budget))
                 .thenApply(found -> new IndexerMessages.Searched(
                         found, lanes.loadOf(asked.asker().token())));
     }
@@ -82,29 +81,21 @@ final class Searches {
     }
 
     private static <T> T runOn(List<IndexStore> stores, Job<T> job, Budget budget) throws IOException {
-        List<dev.shardlog.index.columns.View> views = new ArrayList<>();
+        List<View> views = new ArrayList<>();
         try {
             for (IndexStore store : stores) {
                 views.add(store.acquire());
             }
-            IndexReader[] readers = views.stream()
-                    .flatMap(view -> view.leaves().stream())
-                    .map(leaf -> leaf.current())
-                    .toArray(IndexReader[]::new);
-            try (MultiReader all = new MultiReader(readers, false)) {
-                return refusing(job, all, budget);
-            }
+            return refusing(job, views, budget);
         } finally {
-            for (var view : views) {
-                view.close();
-            }
+            IOUtils.applyToAll(views, View::close);
         }
     }
 
     /** Trouble with the files is the guard's. Only the limits that Lucene is known to have are the caller's fault. */
-    private static <T> T refusing(Job<T> job, IndexReader reader, Budget budget) throws IOException {
+    private static <T> T refusing(Job<T> job, List<View> views, Budget budget) throws IOException {
         try {
-            return job.run(reader, budget);
+            return job.run(views, budget);
         } catch (UncheckedIOException | AlreadyClosedException ofFiles) {
             throw ofFiles;
         } catch (IndexSearcher.TooManyClauses tooMany) {

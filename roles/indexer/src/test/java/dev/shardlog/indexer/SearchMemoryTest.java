@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
@@ -186,8 +187,9 @@ class SearchMemoryTest {
         start(PLENTY, PLENTY, gateway.network());
         Partition partition = rig.state.layout().partitions().getFirst();
         // No parser makes a negative boost, which Lucene refuses, or too few floors.
-        Search search = Search.counting(
-                List.of(new Search.Scope("shop", new Query.Boost(new Query.All(), -1), null, List.of())));
+        Query phrase = new Query.Phrase("title", Analysis.STANDARD, "two words", 0, new Query.None());
+        Search search =
+                Search.counting(List.of(new Search.Scope("shop", new Query.Boost(phrase, -1), null, List.of())));
         for (int floors : List.of(partition.shards().size(), 0)) {
             IndexerMessages.SearchPartitions request = new IndexerMessages.SearchPartitions(
                     List.of(new IndexerMessages.Target(partition.id(), new long[floors])),

@@ -57,6 +57,11 @@ public final class Bounds {
         return filled[doc >> shift] != 1 << BLOCK_SHIFT;
     }
 
+    /** Of all blocks. It reads them all. */
+    public long least() {
+        return Arrays.stream(least).min().orElseThrow();
+    }
+
     long bytes() {
         return 17L * least.length;
     }

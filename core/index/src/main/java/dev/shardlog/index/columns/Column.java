@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ public final class Column {
     private final int builtTerms;
     private final Bounds bounds;
     private volatile Cells cells;
-    private volatile DocSet changed = DocSet.EMPTY;
+    private volatile DocSet changed = DocSet.Listed.EMPTY;
     private volatile BytesRef[] addedTerms = new BytesRef[0];
     private volatile int addedCount;
 
@@ -40,6 +42,18 @@ public final class Column {
         boolean present =
                 (hasTerms ? segment.getSortedSetDocValues(field) : segment.getSortedNumericDocValues(field)) != null;
         return new Column(segment, field, hasTerms, present ? ValueSource.of(segment, field) : sink -> {});
+    }
+
+    /** The lengths of a text field, as Lucene encodes them: from 0 to 255. */
+    public static Column loadNorms(LeafReader segment, String field) throws IOException {
+        return new Column(segment, field, false, sink -> {
+            NumericDocValues norms = segment.getNormValues(field);
+            long[] norm = new long[1];
+            while (norms != null && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                norm[0] = norms.longValue() & 0xff;
+                sink.accept(norms.docID(), norm, 1);
+            }
+        });
     }
 
     Column(LeafReader segment, String field, boolean hasTerms, ValueSource values) throws IOException {

@@ -6,14 +6,21 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Some documents of a segment. */
 public sealed interface DocSet {
-    DocSet EMPTY = new Listed(new int[0]);
-
     int count();
 
     long bytes();
 
+    default boolean contains(int doc) {
+        return switch (this) {
+            case Listed(int[] docs) -> Arrays.binarySearch(docs, doc) >= 0;
+            case Marked(FixedBitSet bits, int _) -> bits.get(doc);
+        };
+    }
+
     /** @param docs rising */
     record Listed(int[] docs) implements DocSet {
+        public static final Listed EMPTY = new Listed(new int[0]);
+
         @Override
         public int count() {
             return docs.length;
@@ -33,7 +40,7 @@ public sealed interface DocSet {
         }
     }
 
-    /** Adds some rising documents. A bitset is changed in place, so whoever holds the old set may see them too. */
+    /** Adds some documents. A bitset is changed in place, so whoever holds the old set may see them too. */
     static DocSet grow(DocSet set, int[] more, int maxDoc) {
         return switch (set) {
             case Marked(FixedBitSet bits, int count) -> {
@@ -52,8 +59,22 @@ public sealed interface DocSet {
                                 Arrays.stream(docs),
                                 Arrays.stream(more).filter(doc -> Arrays.binarySearch(docs, doc) < 0))
                         .sorted()
+                        .distinct()
                         .toArray());
         };
+    }
+
+    /** Like {@link #seek}, but quicker if the place is near. */
+    static int gallop(int[] docs, int from, int to, int doc) {
+        if (from >= to || docs[from] >= doc) {
+            return from;
+        }
+        int low = from;
+        int step = 1;
+        for (; step < to - low && docs[low + step] < doc; step *= 2) {
+            low += step;
+        }
+        return seek(docs, low + 1, low + Math.min(step, to - low), doc);
     }
 
     /** The first place from {@code from} on, and below {@code to}, whose document is not below {@code doc}; or else {@code to}. */

@@ -2,6 +2,13 @@ package dev.shardlog.index.search;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.documents.values.Values;
+import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.Matcher;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Window;
+import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.Aggregation.Bucket;
 import dev.shardlog.query.model.Aggregation.Partial;
@@ -10,288 +17,301 @@ import dev.shardlog.query.model.Key;
 import dev.shardlog.query.model.Search;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSet;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.DocIdSetBuilder;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the aggregations of one search, a level at a time: it divides a set of documents into buckets, chooses
- * among them, and only then goes into those chosen. So nesting does not multiply the buckets that are held.
+ * Computes the aggregations of one search, a level at a time: it counts a set of documents into buckets, chooses among
+ * them, and only then divides the documents among those chosen. So nesting does not multiply the buckets that are held.
  */
 final class Aggregator {
     private static final int STEPS_TO_OPEN_A_SEGMENT = 50;
-    private static final int STEPS_PER_CHARGE = 1 << 16;
     private static final int BUCKET_BYTES = 128;
-    private static final int DOCUMENT_SET_BYTES = 256;
     private static final int PARTIAL_BYTES = 128;
 
-    /** Takes a column, and the chosen documents of its segment, starting with the one that they are at. */
-    private interface SegmentReader {
-        void read(Columns values, DocIdSetIterator docs, LeafReaderContext segment) throws IOException;
-    }
+    /** A bucket, by its number in a {@link Grouping}. */
+    private record Chosen(int number, Bucket counted) {}
 
-    /** Takes the next of a document's values. */
-    private interface ValueReader {
-        void readOne(Columns values, int doc) throws IOException;
-    }
+    /** What an aggregation groups by. */
+    private record Source(Column column, @Nullable Key missing, Grouping grouping) {}
 
-    private final Scoring searcher;
+    private final List<SearchedSegment> segments;
     private final Search search;
-    private final TermKeys termKeys;
-    private final int maxDoc;
+    private final SegmentWorkers workers;
+    private final Dictionaries dictionaries;
     private final Budget budget;
     private int buckets;
 
-    Aggregator(Scoring searcher, Search search, TermKeys termKeys, Budget budget) {
-        this.budget = budget;
-        this.searcher = searcher;
+    Aggregator(
+            List<SearchedSegment> segments,
+            Search search,
+            SegmentWorkers workers,
+            Dictionaries dictionaries,
+            Budget budget) {
+        this.segments = segments;
         this.search = search;
-        this.termKeys = termKeys;
-        // Lucene's sets of documents need room for one at least.
-        this.maxDoc = Math.max(1, searcher.getIndexReader().maxDoc());
+        this.workers = workers;
+        this.dictionaries = dictionaries;
+        this.budget = budget;
     }
 
-    List<Partial> run(Search.Scope scope, Translator translator, Query query) throws IOException {
-        return search.aggregations().isEmpty()
-                ? List.of()
-                : new Pass(scope, translator).all(search.aggregations(), matches(query));
-    }
-
-    private DocIdSet matches(Query query) throws IOException {
-        DocIdSet found = searcher.search(query, new Matches(maxDoc));
-        budget.spend(found.iterator().cost());
-        return found;
-    }
-
-    private void read(Columns values, DocIdSetIterator docs, LeafReaderContext segment, ValueReader reader)
-            throws IOException {
-        int end = segment.docBase + segment.reader().maxDoc();
-        int steps = 0;
-        for (int doc = docs.docID(); doc < end; doc = docs.nextDoc()) {
-            int count = values.moveTo(doc - segment.docBase);
-            steps += 1 + count;
-            if (steps >= STEPS_PER_CHARGE) {
-                budget.spend(steps);
-                steps = 0;
-            }
-            for (int i = 0; i < count; i++) {
-                reader.readOne(values, doc);
-            }
+    List<Partial> run(Search.Scope scope, Translator translator, Matches matches) throws IOException {
+        if (search.aggregations().isEmpty()) {
+            return List.of();
         }
-        budget.spend(steps);
-    }
-
-    /** A bucket that is being filled. */
-    private final class Tally {
-        final Key key;
-        final @Nullable DocIdSetBuilder docs;
-        long documents;
-        private int lastDoc = -1;
-
-        Tally(Key key, boolean keepsDocuments) {
-            this.key = key;
-            this.docs = keepsDocuments ? new DocIdSetBuilder(maxDoc) : null;
-            budget.hold(BUCKET_BYTES + key.termBytes() + (keepsDocuments ? DOCUMENT_SET_BYTES : 0));
-        }
-
-        void add(int doc) {
-            if (doc == lastDoc) {
-                return;
-            }
-            lastDoc = doc;
-            documents++;
-            if (docs != null) {
-                // The set is a list of ints until it holds one document in 128, and then a bit for every document.
-                budget.hold(
-                        documents < maxDoc / 128
-                                ? 2 * Integer.BYTES
-                                : documents == maxDoc / 128 ? maxDoc / Byte.SIZE : 0);
-                docs.grow(1).add(doc);
-            }
-        }
-
-        Bucket counted() {
-            return new Bucket(key, documents, List.of());
-        }
+        budget.spend(matches.count());
+        return new Pass(scope, translator, matches).all(search.aggregations(), matches);
     }
 
     /** The aggregations of one index. */
     private final class Pass {
         private final Search.Scope scope;
         private final Translator translator;
-        private final Map<Integer, Bits> filters = new HashMap<>();
+        private final Matches root;
 
-        Pass(Search.Scope scope, Translator translator) {
+        /** By slot, and by the place of the segment. */
+        private final Map<Integer, FixedBitSet[]> filters = new HashMap<>();
+
+        private final Window window = new Window();
+
+        Pass(Search.Scope scope, Translator translator, Matches root) {
             this.scope = scope;
             this.translator = translator;
+            this.root = root;
         }
 
-        List<Partial> all(List<Aggregation> aggregations, DocIdSet docs) throws IOException {
+        List<Partial> all(List<Aggregation> aggregations, Matches docs) throws IOException {
             List<Partial> results = new ArrayList<>();
             for (Aggregation aggregation : aggregations) {
-                long heldBefore = budget.heldBytes() - filterBytes();
-                budget.spend((long) STEPS_TO_OPEN_A_SEGMENT
-                        * searcher.getLeafContexts().size());
+                long heldBefore = budget.heldBytes();
+                budget.spend((long) STEPS_TO_OPEN_A_SEGMENT * segments.size());
                 budget.keep(PARTIAL_BYTES);
-                results.add(one(aggregation, docs));
-                budget.hold(heldBefore + filterBytes() - budget.heldBytes());
+                results.add(one(aggregation.shape(), aggregation.children(), docs));
+                budget.hold(heldBefore - budget.heldBytes());
             }
             return results;
         }
 
-        private Partial one(Aggregation aggregation, DocIdSet docs) throws IOException {
-            Map<Key, Tally> tallies = new HashMap<>();
-            Function<Key, Tally> create =
-                    key -> new Tally(key, !aggregation.children().isEmpty());
-            Function<Key, Tally> tally = key -> tallies.computeIfAbsent(key, create);
-            switch (aggregation.shape()) {
-                case Aggregation.Metric metric -> {
-                    return summarize(metric, docs);
-                }
-                case Aggregation.Terms terms -> {
-                    if (aggregation.children().isEmpty() && terms.column().hasTerms()) {
-                        count(terms, docs, tally);
-                    } else {
-                        forEachValue(
-                                terms.column(),
-                                terms.missing(),
-                                docs,
-                                (values, doc) -> tally.apply(values.nextKey()).add(doc));
-                    }
-                    if (terms.minDocuments() == 0) {
-                        DocIdSet everything =
-                                matches(translator.translate(new dev.shardlog.query.model.Query.All(), false));
-                        forEachValue(terms.column(), terms.missing(), everything, (values, doc) -> {
-                            var _ = tally.apply(values.nextKey());
-                        });
-                    }
-                    return choose(terms, aggregation.children(), tallies);
-                }
+        private Partial one(Aggregation.Shape shape, List<Aggregation> children, Matches docs) throws IOException {
+            return switch (shape) {
+                case Aggregation.Metric metric -> summarize(metric, docs);
+                case Aggregation.Terms terms -> terms(terms, children, docs);
                 case Aggregation.Ranges ranges -> {
-                    List<Tally> bySpan = IntStream.range(0, ranges.spans().size())
-                            .mapToObj(Key::of)
-                            .map(tally)
-                            .toList();
-                    Edges edges = new Edges(ranges.column(), scope.index());
-                    forEachValue(ranges.column(), ranges.missing(), docs, (values, doc) -> {
-                        long number = values.nextNumber();
-                        budget.spend(ranges.spans().size() / 8);
-                        for (int i = 0; i < ranges.spans().size(); i++) {
-                            if (edges.isWithin(ranges.spans().get(i), number)) {
-                                bySpan.get(i).add(doc);
-                            }
-                        }
-                    });
+                    Grouping spans = new SpanGrouping(ranges.spans(), edgesOf(ranges.column()), budget);
+                    yield everyBucket(new Source(ranges.column(), ranges.missing(), spans), children, docs);
                 }
                 case Aggregation.Histogram histogram -> {
-                    Edges edges = new Edges(histogram.column(), scope.index());
-                    forEachValue(
-                            histogram.column(),
-                            histogram.missing(),
-                            docs,
-                            (values, doc) -> tally.apply(Key.ofReal(edges.stepOf(histogram, values.nextNumber())))
-                                    .add(doc));
+                    Edges edges = edgesOf(histogram.column());
+                    Grouping steps = new NumberGrouping(
+                            number -> Values.ordered(edges.stepOf(histogram, number)),
+                            histogram.column().isReal(),
+                            histogram.offset(),
+                            histogram.interval(),
+                            budget);
+                    yield everyBucket(new Source(histogram.column(), histogram.missing(), steps), children, docs);
                 }
                 case Aggregation.Filter filter -> {
-                    Bits passes = filter(filter.slot());
-                    Tally only = tally.apply(Key.of(0));
-                    DocIdSetIterator each = docs.iterator();
-                    budget.spend(each.cost());
-                    for (int doc = each.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = each.nextDoc()) {
-                        if (passes.get(doc)) {
-                            only.add(doc);
-                        }
+                    Matches passed = filter(filter.slot(), docs);
+                    admit(1);
+                    yield Partial.of(List.of(finish(Key.of(0), passed.count(), children, passed)));
+                }
+            };
+        }
+
+        private Edges edgesOf(Column column) {
+            return new Edges(column, scope.index());
+        }
+
+        private Partial everyBucket(Source source, List<Aggregation> children, Matches docs) throws IOException {
+            Counts counts = count(source, docs);
+            admit(source.grouping().size());
+            List<Chosen> all = IntStream.range(0, source.grouping().size())
+                    .mapToObj(number -> choose(source, number, counts.of(number)))
+                    .toList();
+            return Partial.of(descend(source, all, children, docs));
+        }
+
+        private Partial terms(Aggregation.Terms terms, List<Aggregation> children, Matches docs) throws IOException {
+            Column column = terms.column();
+            Source source = new Source(
+                    column,
+                    terms.missing(),
+                    column.hasTerms()
+                            ? new TermGrouping(
+                                    dictionaries.of(Schema.scoped(scope.index(), column.path())),
+                                    terms.missing(),
+                                    budget)
+                            : new NumberGrouping(number -> number, column.isReal(), 0, 1, budget));
+            Counts counts = count(source, docs);
+            Counts shown = terms.minDocuments() == 0 ? count(source, everything()) : counts;
+            int wanted = search.thorough() ? terms.thoroughCandidates() : terms.candidates();
+            Comparator<Chosen> order = Comparator.comparing(Chosen::counted, terms.roughOrder());
+            // One more than is wanted tells how many documents those left out can have.
+            PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
+            boolean commonestFirst = terms.keepsCommonest();
+            long[] all = new long[1];
+            shown.forEach((number, anywhere) -> {
+                int count = counts.of(number);
+                all[0] += count;
+                boolean full = worstFirst.size() > wanted;
+                if (full
+                        && commonestFirst
+                        && count < worstFirst.element().counted().documents()) {
+                    return;
+                }
+                Chosen bucket = choose(source, number, count);
+                if (!full || order.compare(bucket, worstFirst.element()) < 0) {
+                    worstFirst.add(bucket);
+                    if (full) {
+                        worstFirst.remove();
                     }
                 }
-            }
-            return Partial.of(descend(tallies.values(), aggregation.children()));
+            });
+            // A term with no documents may still be shown, so leaving one out is an error too.
+            long error = worstFirst.size() > wanted
+                    ? Math.max(1, worstFirst.remove().counted().documents())
+                    : 0;
+            List<Chosen> kept = worstFirst.stream().sorted(order).toList();
+            admit(kept.size());
+            long others = all[0]
+                    - kept.stream()
+                            .mapToLong(bucket -> bucket.counted().documents())
+                            .sum();
+            return new Partial(descend(source, kept, children, docs), others, error, null);
         }
 
-        private Partial choose(Aggregation.Terms terms, List<Aggregation> children, Map<Key, Tally> tallies)
+        private static Chosen choose(Source source, int number, int count) {
+            return new Chosen(number, new Bucket(source.grouping().keyOf(number), count, List.of()));
+        }
+
+        private Counts count(Source source, Matches docs) throws IOException {
+            Grouping grouping = source.grouping();
+            List<Counts> shares = workers.run(
+                    docs.parts(),
+                    grouping.isShared() ? docs.count() : 0,
+                    () -> new Counts(grouping, docs.count(), budget),
+                    (part, counts) -> {
+                        FieldReader values = open(part, source.column(), source.missing());
+                        Grouping.Grouper grouper = grouping.open(part.segment(), values);
+                        Window scratch = new Window();
+                        for (Matches.Run run : part.runs()) {
+                            read(values, run, scratch, batch -> counts.add(grouper.group(batch)));
+                        }
+                    });
+            shares.subList(1, shares.size()).forEach(shares.getFirst()::absorb);
+            return shares.getFirst();
+        }
+
+        private FieldReader open(Matches.Part part, Column column, @Nullable Key missing) throws IOException {
+            return FieldReader.of(part.segment(), scope.index(), column, missing);
+        }
+
+        private void read(FieldReader values, Matches.Run run, Window scratch, IOConsumer<Entries> batches)
                 throws IOException {
-            List<Bucket> ranked = tallies.values().stream()
-                    .map(Tally::counted)
-                    .sorted(terms.roughOrder())
-                    .toList();
-            int kept = Math.min(ranked.size(), search.thorough() ? terms.thoroughCandidates() : terms.candidates());
-            List<Bucket> rest = ranked.subList(kept, ranked.size());
-            return new Partial(
-                    descend(
-                            ranked.subList(0, kept).stream()
-                                    .map(bucket -> requireNonNull(tallies.get(bucket.key())))
-                                    .toList(),
-                            children),
-                    rest.stream().mapToLong(Bucket::documents).sum(),
-                    // A term with no documents may still be shown, so leaving one out is an error too.
-                    rest.isEmpty() ? 0 : Math.max(1, rest.getFirst().documents()),
-                    null);
+            boolean listed = run.words().length == 0;
+            int[] docs = listed ? run.docs() : run.into(scratch).docs();
+            int count = listed ? docs.length : scratch.size();
+            budget.spend(count);
+            values.read(docs, count, batch -> {
+                budget.spend(batch.size);
+                batches.accept(batch);
+            });
         }
 
-        private List<Bucket> descend(Collection<Tally> tallies, List<Aggregation> children) throws IOException {
-            buckets += tallies.size();
+        private void admit(int more) {
+            buckets += more;
             if (buckets > Aggregation.MAX_BUCKETS) {
                 throw Aggregation.tooManyBuckets();
             }
+        }
+
+        private List<Bucket> descend(Source source, List<Chosen> chosen, List<Aggregation> children, Matches docs)
+                throws IOException {
+            List<Matches> within = children.isEmpty() ? null : divide(source, chosen, docs);
             List<Bucket> done = new ArrayList<>();
-            for (Tally tally : tallies) {
-                budget.keep(BUCKET_BYTES + tally.key.termBytes());
-                done.add(new Bucket(
-                        tally.key,
-                        tally.documents,
-                        tally.docs == null ? List.of() : all(children, tally.docs.build())));
+            for (Chosen bucket : chosen) {
+                done.add(finish(
+                        bucket.counted().key(),
+                        bucket.counted().documents(),
+                        children,
+                        within == null ? docs : within.get(done.size())));
             }
             return done;
         }
 
-        /** The usual facet. Each segment counts by its own numbers for the terms, and only the sums meet. */
-        private void count(Aggregation.Terms terms, DocIdSet docs, Function<Key, Tally> tally) throws IOException {
-            // A small bucket must not pay for a large table.
-            long mostTerms = 8 * docs.iterator().cost();
-            forEachSegment(terms.column(), terms.missing(), docs, true, (values, each, segment) -> {
-                if (!values.remembersEveryTerm() || values.termCount() > mostTerms) {
-                    synchronized (this) {
-                        read(
-                                values,
-                                each,
-                                segment,
-                                (same, doc) -> tally.apply(values.nextKey()).add(doc));
-                    }
-                    return;
-                }
-                // The first is for the documents that have no term.
-                int[] counts = new int[1 + values.termCount()];
-                read(values, each, segment, (same, doc) -> counts[1 + values.nextTerm()]++);
-                synchronized (this) {
-                    for (int place = 0; place < counts.length; place++) {
-                        if (counts[place] > 0) {
-                            tally.apply(values.keyOf(place - 1)).documents += counts[place];
+        private Bucket finish(Key key, long documents, List<Aggregation> children, Matches within) throws IOException {
+            budget.keep(BUCKET_BYTES + key.termBytes());
+            return new Bucket(key, documents, all(children, within));
+        }
+
+        /** The documents of each chosen bucket. */
+        private List<Matches> divide(Source source, List<Chosen> chosen, Matches docs) throws IOException {
+            budget.hold(2L * BUCKET_BYTES * chosen.size());
+            IntIntHashMap places = new IntIntHashMap(chosen.size());
+            List<Matches> within = new ArrayList<>();
+            List<IntArrayList> pending = new ArrayList<>();
+            for (Chosen bucket : chosen) {
+                places.put(bucket.number(), within.size());
+                within.add(new Matches(budget::hold));
+                pending.add(new IntArrayList());
+            }
+            for (Matches.Part part : docs.parts()) {
+                FieldReader values = open(part, source.column(), source.missing());
+                Grouping.Grouper grouper = source.grouping().open(part.segment(), values);
+                for (Matches.Run run : part.runs()) {
+                    long heldBefore = budget.heldBytes();
+                    read(values, run, window, batch -> {
+                        Entries grouped = grouper.group(batch);
+                        long added = 0;
+                        for (int i = 0; i < grouped.size; i++) {
+                            int place = places.getOrDefault((int) grouped.values[i], -1);
+                            if (place >= 0) {
+                                pending.get(place).add(grouped.docs[i]);
+                                added++;
+                            }
+                        }
+                        budget.hold(Integer.BYTES * added);
+                    });
+                    budget.hold(heldBefore - budget.heldBytes());
+                    for (int place = 0; place < within.size(); place++) {
+                        IntArrayList found = pending.get(place);
+                        if (!found.isEmpty()) {
+                            window.reset(run.base(), run.end()).set(found.buffer, 0, found.size());
+                            within.get(place).add(part.segment(), window);
+                            pending.set(place, new IntArrayList());
                         }
                     }
                 }
-            });
+            }
+            return within;
         }
 
-        private Partial summarize(Aggregation.Metric metric, DocIdSet docs) throws IOException {
+        private Partial summarize(Aggregation.Metric metric, Matches docs) throws IOException {
             boolean onlyCounts = metric.figure() == Aggregation.Figure.COUNT;
             // They are added in one order, so that rounding does not depend on the threads.
             Map<Integer, DoubleSummaryStatistics> bySegment = new ConcurrentSkipListMap<>();
-            forEachSegment(metric.column(), metric.missing(), docs, true, (values, each, segment) -> {
-                DoubleSummaryStatistics part = new DoubleSummaryStatistics();
-                read(values, each, segment, (same, doc) -> part.accept(onlyCounts ? 0 : values.nextValue()));
-                bySegment.put(segment.ord, part);
+            workers.run(docs.parts(), docs.count(), Window::new, (part, scratch) -> {
+                FieldReader values = open(part, metric.column(), metric.missing());
+                DoubleSummaryStatistics summary = new DoubleSummaryStatistics();
+                for (Matches.Run run : part.runs()) {
+                    read(values, run, scratch, batch -> {
+                        for (int i = 0; i < batch.size; i++) {
+                            summary.accept(onlyCounts ? 0 : metric.column().valueOf(batch.values[i]));
+                        }
+                    });
+                }
+                bySegment.put(part.segment().place(), summary);
             });
             DoubleSummaryStatistics sum = new DoubleSummaryStatistics();
             bySegment.values().forEach(sum::combine);
@@ -299,42 +319,53 @@ final class Aggregator {
                     List.of(), 0, 0, new Aggregation.Summary(sum.getCount(), sum.getMin(), sum.getMax(), sum.getSum()));
         }
 
-        private void forEachValue(Column column, @Nullable Key missing, DocIdSet docs, ValueReader reader)
-                throws IOException {
-            forEachSegment(
-                    column, missing, docs, false, (values, each, segment) -> read(values, each, segment, reader));
-        }
-
-        /** @param shared whether several threads may run the reader at once */
-        private void forEachSegment(
-                Column column, @Nullable Key missing, DocIdSet docs, boolean shared, SegmentReader reader)
-                throws IOException {
-            long count = docs.iterator().cost();
-            searcher.workers().run(searcher.getLeafContexts(), shared ? count : 0, docs::iterator, (segment, each) -> {
-                int first = each.docID() < segment.docBase ? each.advance(segment.docBase) : each.docID();
-                if (first - segment.docBase < segment.reader().maxDoc()) {
-                    Columns values = new Columns(segment.reader(), scope.index(), column, missing, count, termKeys);
-                    reader.read(values, each, segment);
+        private Matches everything() throws IOException {
+            Clause all = translator.everything();
+            Matches found = new Matches(budget::hold);
+            for (SearchedSegment segment : segments) {
+                Matcher matcher = all.open(segment);
+                for (int base = 0; matcher != null && base < segment.maxDoc(); base = window.end()) {
+                    matcher.addTo(window.reset(base, (int) Math.min(segment.maxDoc(), (long) base + Window.MOST_DOCS)));
+                    window.retain(segment.leaf().live());
+                    found.add(segment, window);
                 }
-            });
-        }
-
-        /** A filter is run once, however many buckets it is within. */
-        private Bits filter(int slot) throws IOException {
-            Bits known = filters.get(slot);
-            if (known != null) {
-                return known;
             }
-            budget.hold(maxDoc / Byte.SIZE);
-            FixedBitSet passes = new FixedBitSet(maxDoc);
-            passes.or(matches(translator.translate(scope.filters().get(slot), false))
-                    .iterator());
-            filters.put(slot, passes);
-            return passes;
+            budget.spend(found.count());
+            return found;
         }
 
-        private long filterBytes() {
-            return (long) filters.size() * (maxDoc / Byte.SIZE);
+        private Matches filter(int slot, Matches docs) throws IOException {
+            FixedBitSet[] passing = filters.get(slot);
+            if (passing == null) {
+                passing = passing(translator.translate(scope.filters().get(slot), false));
+                filters.put(slot, passing);
+            }
+            budget.spend(docs.count());
+            Matches passed = new Matches(budget::hold);
+            for (Matches.Part part : docs.parts()) {
+                for (Matches.Run run : part.runs()) {
+                    run.into(window).retain(passing[part.segment().place()]);
+                    passed.add(part.segment(), window);
+                }
+            }
+            return passed;
+        }
+
+        /** A filter is run once, on all the matches, however many buckets it is within. */
+        private FixedBitSet[] passing(Clause filter) throws IOException {
+            FixedBitSet[] passing = new FixedBitSet[segments.size()];
+            budget.spend(root.count());
+            for (Matches.Part part : root.parts()) {
+                budget.borrow(part.segment().maxDoc() / Byte.SIZE);
+                FixedBitSet passes = new FixedBitSet(part.segment().maxDoc());
+                passing[part.segment().place()] = passes;
+                Matcher matcher = filter.open(part.segment());
+                for (Matches.Run run : matcher == null ? List.<Matches.Run>of() : part.runs()) {
+                    requireNonNull(matcher).retain(run.into(window));
+                    System.arraycopy(window.words(), 0, passes.getBits(), run.base() / Long.SIZE, window.wordCount());
+                }
+            }
+            return passing;
         }
     }
 }

@@ -45,7 +45,7 @@ public final class Budget {
         return heldBytes.get();
     }
 
-    /** Counts what Lucene takes to search one index, until {@link #endIndex}. */
+    /** Counts what it takes to search one index, until {@link #endIndex}. */
     void borrow(long bytes) {
         borrowedBytes.addAndGet(bytes);
         memory.add(bytes);

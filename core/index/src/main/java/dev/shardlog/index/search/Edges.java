@@ -15,12 +15,17 @@ final class Edges {
         this.rounding = column.roundingIn(index);
     }
 
-    boolean isWithin(Aggregation.Span span, long number) {
-        if (!column.isReal()) {
-            return span.least() <= number && number <= span.greatest();
-        }
-        double value = realOf(number);
-        return rounding.applyAsDouble(span.from()) <= value && value < rounding.applyAsDouble(span.to());
+    /** A number as {@link #leastIn} and {@link #greatestIn} expect it. */
+    long rounded(long number) {
+        return column.isReal() ? Values.ordered(realOf(number)) : number;
+    }
+
+    long leastIn(Aggregation.Span span) {
+        return column.isReal() ? Values.ordered(rounding.applyAsDouble(span.from())) : span.least();
+    }
+
+    long greatestIn(Aggregation.Span span) {
+        return column.isReal() ? Values.ordered(rounding.applyAsDouble(span.to())) - 1 : span.greatest();
     }
 
     double stepOf(Aggregation.Histogram histogram, long number) {

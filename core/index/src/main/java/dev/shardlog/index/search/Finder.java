@@ -1,57 +1,65 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.store.TieHashes;
+import dev.shardlog.index.columns.View;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.SegmentCache;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the rounds of searches, and keeps what is worth remembering about segments. Any thread may call. */
 public final class Finder {
     private final SegmentWorkers workers;
-    private final LiveCounts counts = new LiveCounts();
-    private final TermKeys termKeys = new TermKeys();
-    private final TieHashes ties;
+    private final SegmentCache cache;
+    private final Dictionaries dictionaries;
 
-    public Finder(SegmentWorkers workers, TieHashes ties) {
-        this.ties = ties;
+    /** @param cacheBytes for all that it remembers */
+    public Finder(SegmentWorkers workers, long cacheBytes) {
         this.workers = workers;
+        this.cache = new SegmentCache(cacheBytes - cacheBytes / 4);
+        this.dictionaries = new Dictionaries(cacheBytes / 4);
     }
 
-    public Statistics survey(IndexReader partitions, Search search, Budget budget) throws IOException {
-        return TermCounter.of(partitions, counts, search, budget);
+    public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {
+        return TermCounter.of(segmentsOf(partitions), search, budget);
     }
 
     /** @param statistics null if these partitions are all there are, or the search needs none */
     public IndexerMessages.Parts search(
-            IndexReader partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
-        Scoring scoring =
-                new Scoring(partitions, statistics == null ? survey(partitions, search, budget) : statistics, workers);
-        HitFinder hits = new HitFinder(scoring, search, ties, budget);
-        Aggregator aggregator = new Aggregator(scoring, search, termKeys, budget);
-        int largestSegment = partitions.leaves().stream()
-                .mapToInt(leaf -> leaf.reader().maxDoc())
-                .max()
-                .orElse(0);
+            List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
+        List<SearchedSegment> segments = segmentsOf(partitions);
+        Scoring scoring = new Scoring(statistics == null ? TermCounter.of(segments, search, budget) : statistics);
+        HitFinder hits = new HitFinder(segments, search, workers, budget);
+        Aggregator aggregator = new Aggregator(segments, search, workers, dictionaries, budget);
+        int largestSegment = segments.isEmpty() ? 0 : segments.getFirst().maxDoc();
         List<IndexerMessages.Part> parts = new ArrayList<>();
         for (Search.Scope scope : search.scopes()) {
             Translator translator = new Translator(scope.index(), scoring, budget, largestSegment);
-            Query query = translator.translate(scope.query(), search.scored());
-            HitFinder.Found found = hits.find(scope, translator, query);
+            HitFinder.Found found = hits.find(scope, translator);
             parts.add(new IndexerMessages.Part(
                     parts.size(),
                     found.total(),
                     found.exact(),
                     found.bestScore(),
                     found.best(),
-                    aggregator.run(scope, translator, query)));
+                    aggregator.run(scope, translator, found.matches())));
             budget.endIndex();
         }
         return new IndexerMessages.Parts(parts, budget.answerBytes());
+    }
+
+    /** Largest first: good hits that are found early rule out more, and threads that share them end together. */
+    private List<SearchedSegment> segmentsOf(List<View> partitions) {
+        List<View.Leaf> leaves = new ArrayList<>();
+        partitions.forEach(view -> leaves.addAll(view.leaves()));
+        leaves.sort(Comparator.comparingInt(leaf -> -leaf.live().length()));
+        List<SearchedSegment> segments = new ArrayList<>(leaves.size());
+        leaves.forEach(leaf -> segments.add(new SearchedSegment(leaf, segments.size(), cache)));
+        return segments;
     }
 }

@@ -1,177 +1,95 @@
 package dev.shardlog.index.search;
 
 import dev.shardlog.documents.writes.Document;
-import dev.shardlog.index.store.Schema;
-import dev.shardlog.index.store.TieHashes;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.Matcher;
+import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Query.Best;
-import dev.shardlog.query.model.Query.Bool;
-import dev.shardlog.query.model.Query.Boost;
-import dev.shardlog.query.model.Query.Constant;
-import dev.shardlog.query.model.Query.Exact;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.apache.lucene.index.BinaryDocValues;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.search.BooleanClause;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.FieldDoc;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.TopDocs;
-import org.apache.lucene.search.TopFieldCollector;
-import org.apache.lucene.search.TotalHitCountCollectorManager;
-import org.apache.lucene.search.TotalHits;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first hits of one search, and reads their documents. */
 final class HitFinder {
-
     /** What a hit weighs besides its source. */
     private static final int HIT_BYTES = 256;
 
     private static final int KEY_BYTES = 64;
 
-    record Found(long total, boolean exact, float bestScore, List<IndexerMessages.Hit> best) {}
+    /** @param matches before the {@code post_filter}; none unless there are aggregations */
+    record Found(long total, boolean exact, float bestScore, List<IndexerMessages.Hit> best, Matches matches) {}
 
-    private final IndexSearcher searcher;
+    private final List<SearchedSegment> segments;
     private final Search search;
-    private final TieHashes ties;
+    private final SegmentWorkers workers;
     private final Budget budget;
 
-    HitFinder(IndexSearcher searcher, Search search, TieHashes ties, Budget budget) {
-        this.budget = budget;
-        this.ties = ties;
-        this.searcher = searcher;
+    HitFinder(List<SearchedSegment> segments, Search search, SegmentWorkers workers, Budget budget) {
+        this.segments = segments;
         this.search = search;
+        this.workers = workers;
+        this.budget = budget;
     }
 
-    Found find(Search.Scope scope, Translator translator, Query unfiltered) throws IOException {
-        Query query = scope.postFilter() == null
-                ? unfiltered
-                : new BooleanQuery.Builder()
-                        .add(unfiltered, BooleanClause.Occur.MUST)
-                        .add(translator.translate(scope.postFilter(), false), BooleanClause.Occur.FILTER)
-                        .build();
-        if (search.top() == 0) {
-            boolean counts = search.countUpTo() > 0;
-            int total = counts ? searcher.search(query, new TotalHitCountCollectorManager(searcher.getSlices())) : 0;
-            return new Found(total, counts, 0, List.of());
-        }
-        boolean scoresDiffer = scoresDiffer(scope.index(), scope.query());
-        TopDocs top = searcher.search(
-                query,
-                Sorts.collector(
-                        scope.index(),
-                        search,
-                        scoresDiffer,
-                        TieComparator.level(ties, searcher.getLeafContexts()),
-                        budget));
-        if (search.isBestFirst() && scoresDiffer) {
-            for (ScoreDoc hit : top.scoreDocs) {
-                hit.score = (Float) ((FieldDoc) hit).fields[0];
-            }
-        } else if (search.scored() && !scoresDiffer) {
-            scoreAlike(top.scoreDocs, query);
-        } else if (search.scored()) {
-            TopFieldCollector.populateScores(top.scoreDocs, searcher, query);
+    Found find(Search.Scope scope, Translator translator) throws IOException {
+        Clause query = translator.translate(scope.query(), search.scored());
+        Clause postFilter = scope.postFilter() == null ? null : translator.translate(scope.postFilter(), false);
+        List<Sweep> shares = workers.run(
+                segments,
+                likelyWork(query),
+                () -> new Sweep(scope.index(), search, query, postFilter, budget),
+                (segment, sweep) -> sweep.run(segment));
+        Sweep all = shares.getFirst();
+        shares.subList(1, shares.size()).forEach(all::absorb);
+        List<IndexerMessages.Hit> hits = new ArrayList<>();
+        for (TopHits.Hit hit : all.hits()) {
+            hits.add(fetch(hit, hits.size() < search.sources() ? search.source() : null));
         }
         // The best score need not be among the first hits of another order.
-        ScoreDoc[] best =
-                search.trackScores() && !search.isBestFirst() ? searcher.search(query, 1).scoreDocs : top.scoreDocs;
-        return new Found(
-                top.totalHits.value(),
-                top.totalHits.relation() == TotalHits.Relation.EQUAL_TO,
-                best.length == 0 ? 0 : best[0].score,
-                fetch(top.scoreDocs));
+        float bestScore = search.trackScores() && !search.isBestFirst()
+                ? all.bestScore()
+                : hits.isEmpty() ? 0 : hits.getFirst().score();
+        return new Found(all.total(), all.isExact(), bestScore, hits, all.matches());
     }
 
-    /** Scoring a hit runs the query again in its segment, which can cost half as much as finding it did. */
-    private void scoreAlike(ScoreDoc[] hits, Query query) throws IOException {
-        boolean onlyFilters =
-                query instanceof BooleanQuery bool && bool.clauses().stream().noneMatch(BooleanClause::isScoring);
-        float score = 0;
-        if (!onlyFilters && hits.length > 0) {
-            TopFieldCollector.populateScores(new ScoreDoc[] {hits[0]}, searcher, query);
-            score = hits[0].score;
-        }
-        for (ScoreDoc hit : hits) {
-            hit.score = score;
-        }
+    /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
+    private long likelyWork(Clause query) throws IOException {
+        long documents = segments.stream().mapToLong(SearchedSegment::maxDoc).sum();
+        Matcher sample = documents * weightOf(Matcher.Effort.LUCENE) < 2L * workers.documentsPerThread()
+                ? null
+                : query.open(segments.getFirst());
+        return sample == null
+                ? 0
+                : sample.cost(Long.MAX_VALUE) * documents / segments.getFirst().maxDoc() * weightOf(sample.effort());
     }
 
-    /** False if every match is sure to have the same score, so that only the order of ties counts. */
-    private boolean scoresDiffer(String index, dev.shardlog.query.model.Query query) {
-        return switch (query) {
-            case Bool bool ->
-                !bool.should().isEmpty() || bool.must().stream().anyMatch(must -> scoresDiffer(index, must));
-            case Boost boost -> scoresDiffer(index, boost.query());
-            // A keyword has neither lengths nor frequencies.
-            case Exact exact ->
-                searcher.getLeafContexts().stream()
-                        .map(leaf -> leaf.reader().getFieldInfos().fieldInfo(Schema.scoped(index, exact.path())))
-                        .anyMatch(field -> field != null && field.hasNorms());
-            case Best _ -> true;
-            case Constant _ -> false;
-            default -> query.needsStatistics(true);
+    private static int weightOf(Matcher.Effort effort) {
+        return switch (effort) {
+            case BIT -> 1;
+            case COLUMN -> 2;
+            case LUCENE -> 32;
         };
     }
 
-    /** Keeps the hits' order, but reads them in the index's. */
-    private List<IndexerMessages.Hit> fetch(ScoreDoc[] top) throws IOException {
-        int[] places = IntStream.range(0, top.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(place -> top[place].doc))
-                .mapToInt(Integer::intValue)
-                .toArray();
-        Documents documents = new Documents(searcher.getLeafContexts());
-        SourceFilter filter = search.source();
-        IndexerMessages.Hit[] hits = new IndexerMessages.Hit[top.length];
-        for (int place : places) {
-            ScoreDoc hit = top[place];
-            if (search.scored() && !Float.isFinite(hit.score)) {
-                throw Failure.invalid("the boosts are so large that a score overflows");
-            }
-            Document whole = documents.read(hit.doc);
-            byte[] source = filter == null || place >= search.sources() ? new byte[0] : filter.apply(whole.source());
-            List<Key> keys = Sorts.keysOf(search.sort(), (FieldDoc) hit);
-            budget.keep(HIT_BYTES
-                    + 2L * whole.id().length()
-                    + source.length
-                    + keys.stream()
-                            .mapToLong(key -> KEY_BYTES + key.termBytes())
-                            .sum());
-            hits[place] = new IndexerMessages.Hit(
-                    hit.score, keys, new Document(whole.id(), whole.version(), whole.seqNo(), source));
+    /** @param filter null for no source */
+    private IndexerMessages.Hit fetch(TopHits.Hit hit, @Nullable SourceFilter filter) throws IOException {
+        if (search.scored() && !Float.isFinite(hit.score())) {
+            throw Failure.invalid("the boosts are so large that a score overflows");
         }
-        return List.of(hits);
-    }
-
-    /** Reads documents in rising order. */
-    private static final class Documents {
-        private final List<LeafReaderContext> leaves;
-        private BinaryDocValues column = DocValues.emptyBinary();
-        private int openLeaf = -1;
-
-        Documents(List<LeafReaderContext> leaves) {
-            this.leaves = leaves;
+        Document whole = hit.segment().leaf().documents().read(hit.doc());
+        byte[] source = filter == null ? new byte[0] : filter.apply(whole.source());
+        List<Key> keys = List.copyOf(hit.keys().subList(0, search.sort().size()));
+        long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
+        for (Key key : keys) {
+            bytes += KEY_BYTES + key.termBytes();
         }
-
-        Document read(int doc) throws IOException {
-            LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(doc, leaves));
-            if (leaf.ord != openLeaf) {
-                openLeaf = leaf.ord;
-                column = Schema.documentsOf(leaf.reader());
-            }
-            return Schema.read(column, doc - leaf.docBase);
-        }
+        budget.keep(bytes);
+        return new IndexerMessages.Hit(
+                hit.score(), keys, new Document(whole.id(), whole.version(), whole.seqNo(), source));
     }
 }

@@ -1,72 +1,78 @@
 package dev.shardlog.index.search;
 
-import java.io.IOException;
-import java.util.Collection;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.CollectorManager;
-import org.apache.lucene.search.DocIdSet;
-import org.apache.lucene.search.DocIdStream;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.SimpleCollector;
-import org.apache.lucene.util.BitDocIdSet;
-import org.apache.lucene.util.DocIdSetBuilder;
-import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IntsRef;
+import dev.shardlog.index.matching.SearchedSegment;
+import dev.shardlog.index.matching.Window;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
 
-/** Collects every match of a query. */
-record Matches(int maxDoc) implements CollectorManager<Matches.Share, DocIdSet> {
-    private static final int BATCH = 256;
+/** Documents that aggregations will go through, perhaps many times. One thread adds them, and then any may read. */
+final class Matches {
+    /** Lists are the quickest to read, so bits are used only past this many documents. */
+    private static final int MOST_LISTED = 1 << 18;
 
-    /** What one thread found. */
-    static final class Share extends SimpleCollector {
-        private final DocIdSetBuilder found;
-        private final int[] batch = new int[BATCH];
-        private int base;
+    private static final int RUN_BYTES = 64;
 
-        private Share(int maxDoc) {
-            this.found = new DocIdSetBuilder(maxDoc);
-        }
-
-        @Override
-        protected void doSetNextReader(LeafReaderContext segment) {
-            base = segment.docBase;
-        }
-
-        @Override
-        public void collect(int doc) {
-            found.grow(1).add(base + doc);
-        }
-
-        @Override
-        public void collect(DocIdStream docs) {
-            for (int count = docs.intoArray(batch); count > 0; count = docs.intoArray(batch)) {
-                for (int i = 0; i < count; i++) {
-                    batch[i] += base;
-                }
-                found.grow(count).add(new IntsRef(batch, 0, count));
+    /** The documents of one window: a list, or else bits. */
+    record Run(int base, int end, int[] docs, long[] words) {
+        Window into(Window window) {
+            window.reset(base, end);
+            if (words.length == 0) {
+                return window.set(docs, 0, docs.length);
             }
-        }
-
-        @Override
-        public ScoreMode scoreMode() {
-            return ScoreMode.COMPLETE_NO_SCORES;
+            System.arraycopy(words, 0, window.words(), 0, words.length);
+            return window;
         }
     }
 
-    @Override
-    public Share newCollector() {
-        return new Share(maxDoc);
+    record Part(SearchedSegment segment, List<Run> runs) {}
+
+    private final LongConsumer memory;
+    private final List<Part> parts = new ArrayList<>();
+    private long count;
+
+    /** @param memory is told of the bytes that it takes */
+    Matches(LongConsumer memory) {
+        this.memory = memory;
     }
 
-    @Override
-    public DocIdSet reduce(Collection<Share> shares) throws IOException {
-        if (shares.size() == 1) {
-            return shares.iterator().next().found.build();
+    /** A segment's windows come together, and in their order. */
+    void add(SearchedSegment segment, Window window) {
+        int size = window.size();
+        if (size == 0) {
+            return;
         }
-        FixedBitSet all = new FixedBitSet(maxDoc);
-        for (Share share : shares) {
-            all.or(share.found.build().iterator());
+        count += size;
+        boolean listed = count <= MOST_LISTED || size <= 2 * window.wordCount();
+        memory.accept(RUN_BYTES + (listed ? 4L * size : 8L * window.wordCount()));
+        if (parts.isEmpty() || parts.getLast().segment().place() != segment.place()) {
+            parts.add(new Part(segment, new ArrayList<>()));
         }
-        return new BitDocIdSet(all, all.cardinality());
+        // The window keeps its form, since bits are quicker for what follows.
+        Window copy = window.spare().set(window);
+        parts.getLast()
+                .runs()
+                .add(new Run(
+                        window.base(),
+                        window.end(),
+                        listed ? Arrays.copyOf(copy.docs(), size) : new int[0],
+                        listed ? new long[0] : Arrays.copyOf(copy.words(), window.wordCount())));
+    }
+
+    /** Takes over those of other segments. */
+    void absorb(Matches other) {
+        count += other.count;
+        parts.addAll(other.parts);
+        parts.sort(Comparator.comparingInt(part -> part.segment().place()));
+    }
+
+    long count() {
+        return count;
+    }
+
+    List<Part> parts() {
+        return parts;
     }
 }

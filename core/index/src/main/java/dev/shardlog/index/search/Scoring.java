@@ -4,97 +4,48 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Statistics;
-import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.CollectorManager;
-import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
-import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.similarities.BM25Similarity;
+import org.apache.lucene.search.similarities.Similarity;
 
-/** Searches some partitions with the statistics of the whole index, so that their scores compare with any others'. */
-final class Scoring extends IndexSearcher implements Vocabulary {
-    /** Checking a document's positions or columns misses the cache, and costs as much as this many plain matches. */
-    private static final int COST_OF_A_CHECK = 5;
+/** Scores with the statistics of the whole index, so that some partitions' scores compare with any others'. */
+final class Scoring implements Vocabulary {
+    private static final Similarity BM25 = new BM25Similarity();
 
     private final Statistics statistics;
-    private final SegmentWorkers workers;
 
-    Scoring(IndexReader partitions, Statistics statistics, SegmentWorkers workers) {
-        super(partitions);
+    Scoring(Statistics statistics) {
         this.statistics = statistics;
-        this.workers = workers;
-        // Segments live for seconds, so a cache of filters would be filled and never used.
-        setQueryCache(null);
     }
 
-    SegmentWorkers workers() {
-        return workers;
-    }
-
-    /** Unlike Lucene's own, it chooses the number of threads by the query, and they divide the segments as they go. */
     @Override
-    public <C extends Collector, T> T search(Query query, CollectorManager<C, T> manager) throws IOException {
-        Deque<C> first = new ArrayDeque<>(List.of(manager.newCollector()));
-        ScoreMode mode = first.getFirst().scoreMode();
-        Weight plain = createWeight(rewrite(mode.needsScores() ? query : new ConstantScoreQuery(query)), mode, 1);
-        Weight weight = mode == ScoreMode.TOP_DOCS ? new Skipping(plain) : plain;
-        return manager.reduce(workers.run(
-                leafContexts,
-                likelyMatches(weight) * (checksEachMatch(query) ? COST_OF_A_CHECK : 1),
-                () -> {
-                    C collector = first.isEmpty() ? manager.newCollector() : first.remove();
-                    collector.setWeight(weight);
-                    return collector;
-                },
-                (segment, collector) -> searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector)));
+    public Similarity.SimScorer similarity(float boost, List<Term> terms) {
+        return BM25.scorer(
+                boost,
+                statisticsOf(terms.getFirst().field()),
+                terms.stream().map(this::statisticsOf).toArray(TermStatistics[]::new));
     }
 
-    private static boolean checksEachMatch(Query query) {
-        List<Query> checks = new ArrayList<>();
-        query.visit(new QueryVisitor() {
+    @Override
+    public IndexSearcher searcherOf(LeafReader segment) {
+        IndexSearcher searcher = new IndexSearcher(segment) {
             @Override
-            public void visitLeaf(Query leaf) {
-                checks.add(leaf);
+            public TermStatistics termStatistics(Term term, int localDocuments, long localOccurrences) {
+                return statisticsOf(term);
             }
 
             @Override
-            public void consumeTerms(Query leaf, Term... terms) {
-                if (leaf instanceof PhraseQuery) {
-                    checks.add(leaf);
-                }
+            public CollectionStatistics collectionStatistics(String field) {
+                return statisticsOf(field);
             }
-        });
-        return !checks.isEmpty();
-    }
-
-    /** Judges by the largest segment. Asking each would cost a small search as much as running it. */
-    private long likelyMatches(Weight weight) throws IOException {
-        int all = getIndexReader().maxDoc();
-        if (all < 2 * workers.documentsPerThread()) {
-            return 0;
-        }
-        LeafReaderContext largest = Collections.max(
-                leafContexts,
-                Comparator.comparingInt(segment -> segment.reader().maxDoc()));
-        ScorerSupplier sample = weight.scorerSupplier(largest);
-        return sample == null ? 0 : sample.cost() * all / largest.reader().maxDoc();
+        };
+        searcher.setQueryCache(null);
+        return searcher;
     }
 
     @Override
@@ -120,14 +71,12 @@ final class Scoring extends IndexSearcher implements Vocabulary {
         return Math.log(1 + (documents(field) - within + 0.5) / (within + 0.5));
     }
 
-    @Override
-    public TermStatistics termStatistics(Term term, int localDocuments, long localOccurrences) {
+    private TermStatistics statisticsOf(Term term) {
         long frequency = plausible(term.field(), frequency(term));
         return new TermStatistics(term.bytes(), frequency, frequency);
     }
 
-    @Override
-    public CollectionStatistics collectionStatistics(String field) {
+    private CollectionStatistics statisticsOf(String field) {
         long documents = documents(field);
         return new CollectionStatistics(
                 field, documents, documents, Math.max(documents, sizeOf(field).words()), documents);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.TaskExecutor;
 import org.apache.lucene.util.IOSupplier;
 
@@ -17,8 +16,8 @@ import org.apache.lucene.util.IOSupplier;
  */
 public final class SegmentWorkers {
     /** Adds what a segment has to one thread's result. Each thread gets its segments in their order. */
-    interface Job<R> {
-        void run(LeafReaderContext segment, R result) throws IOException;
+    interface Job<S, R> {
+        void run(S segment, R result) throws IOException;
     }
 
     private final TaskExecutor helpers;
@@ -37,13 +36,19 @@ public final class SegmentWorkers {
     }
 
     /** Returns a result for each thread that took part, and at least one. The job visits about {@code documents}. */
-    <R> List<R> run(List<LeafReaderContext> segments, long documents, IOSupplier<R> empty, Job<R> job)
-            throws IOException {
+    <S, R> List<R> run(List<S> segments, long documents, IOSupplier<R> empty, Job<S, R> job) throws IOException {
+        int threads = Math.clamp(documents / documentsPerThread, 1, mostThreads);
+        if (threads == 1) {
+            R only = empty.get();
+            for (S segment : segments) {
+                job.run(segment, only);
+            }
+            return List.of(only);
+        }
         AtomicInteger next = new AtomicInteger();
         List<R> results = new ArrayList<>();
         Callable<Boolean> share = () -> {
             R result;
-            // Lucene's collector managers are for one thread.
             synchronized (results) {
                 if (next.get() >= segments.size() && !results.isEmpty()) {
                     return false;
@@ -56,7 +61,7 @@ public final class SegmentWorkers {
             }
             return true;
         };
-        helpers.invokeAll(Collections.nCopies(Math.clamp(documents / documentsPerThread, 1, mostThreads), share));
+        helpers.invokeAll(Collections.nCopies(threads, share));
         return results;
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.columns.Column;
+import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Search;
@@ -11,28 +13,30 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.ReaderSlice;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** The first round of a search. It translates the queries only to learn which terms matter, and counts those. */
 final class TermCounter implements Vocabulary {
-    private final IndexReader reader;
-    private final LiveCounts counts;
+    private final List<SearchedSegment> segments;
     private final Budget budget;
     private final Statistics found = Statistics.empty();
 
-    private TermCounter(IndexReader reader, LiveCounts counts, Budget budget) {
+    private TermCounter(List<SearchedSegment> segments, Budget budget) {
         this.budget = budget;
-        this.reader = reader;
-        this.counts = counts;
+        this.segments = segments;
     }
 
-    static Statistics of(IndexReader reader, LiveCounts counts, Search search, Budget budget) throws IOException {
-        TermCounter survey = new TermCounter(reader, counts, budget);
+    static Statistics of(List<SearchedSegment> segments, Search search, Budget budget) throws IOException {
+        TermCounter survey = new TermCounter(segments, budget);
         for (Search.Scope scope : search.needsStatistics() ? search.scopes() : List.<Search.Scope>of()) {
             Translator translator = new Translator(scope.index(), survey, budget, 0);
             translator.translate(scope.query(), search.scored());
@@ -60,9 +64,9 @@ final class TermCounter implements Vocabulary {
 
     private Set<Statistics.Spelling> candidates(Term word, Fuzziness fuzziness) throws IOException {
         int edits = fuzziness.editsFor(word.text());
-        Terms terms = MultiTerms.getTerms(reader, word.field());
+        Terms terms = edits == 0 ? null : termsOf(word.field());
         Set<Statistics.Spelling> candidates = new TreeSet<>();
-        if (edits == 0 || terms == null) {
+        if (terms == null) {
             candidates.add(new Statistics.Spelling(word.text(), 1));
             return candidates;
         }
@@ -74,6 +78,22 @@ final class TermCounter implements Vocabulary {
         return candidates;
     }
 
+    /** Null if it has none. */
+    private @Nullable Terms termsOf(String field) throws IOException {
+        List<Terms> all = new ArrayList<>();
+        List<ReaderSlice> slices = new ArrayList<>();
+        for (SearchedSegment segment : segments) {
+            Column changing = segment.leaf().changing(field);
+            boolean hasNewTerms = changing != null && changing.termCount() > changing.builtTerms();
+            Terms terms = (hasNewTerms ? segment.leaf().current() : segment.reader()).terms(field);
+            if (terms != null) {
+                slices.add(new ReaderSlice(0, segment.maxDoc(), all.size()));
+                all.add(terms);
+            }
+        }
+        return all.isEmpty() ? null : new MultiTerms(all.toArray(Terms[]::new), slices.toArray(ReaderSlice[]::new));
+    }
+
     @Override
     public long frequency(Term term) throws IOException {
         measure(term.field());
@@ -81,7 +101,11 @@ final class TermCounter implements Vocabulary {
         Long frequency = known.get(term.text());
         if (frequency == null) {
             budget.keep(Statistics.bytesOf(term.text()));
-            frequency = counts.frequency(reader, term);
+            double sum = 0;
+            for (SearchedSegment segment : segments) {
+                sum += LiveCounts.frequency(segment, term);
+            }
+            frequency = Math.round(sum);
             known.put(term.text(), frequency);
         }
         return frequency;
@@ -89,12 +113,26 @@ final class TermCounter implements Vocabulary {
 
     private void measure(String field) throws IOException {
         if (!found.sizes().containsKey(field)) {
-            found.sizes().put(field, counts.size(reader, field));
+            Statistics.Size sum = new Statistics.Size(0, 0);
+            for (SearchedSegment segment : segments) {
+                sum = segment.mayHave(field) ? sum.plus(LiveCounts.size(segment, field)) : sum;
+            }
+            found.sizes().put(field, sum);
         }
     }
 
     @Override
     public float reweigh(Term term, long frequency) {
         return 1;
+    }
+
+    @Override
+    public Similarity.@Nullable SimScorer similarity(float boost, List<Term> terms) {
+        return null;
+    }
+
+    @Override
+    public IndexSearcher searcherOf(LeafReader segment) {
+        return new IndexSearcher(segment);
     }
 }

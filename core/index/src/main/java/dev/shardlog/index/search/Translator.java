@@ -1,27 +1,20 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.columns.Column;
+import dev.shardlog.index.matching.BestClause;
+import dev.shardlog.index.matching.BoolClause;
+import dev.shardlog.index.matching.Clause;
+import dev.shardlog.index.matching.ConstantClause;
+import dev.shardlog.index.matching.LuceneClause;
+import dev.shardlog.index.matching.Ranges;
+import dev.shardlog.index.matching.TermClause;
+import dev.shardlog.index.matching.ValueClause;
+import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Fuzziness;
+import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Query.Access;
-import dev.shardlog.query.model.Query.All;
-import dev.shardlog.query.model.Query.Best;
-import dev.shardlog.query.model.Query.Bool;
-import dev.shardlog.query.model.Query.Boost;
-import dev.shardlog.query.model.Query.Constant;
-import dev.shardlog.query.model.Query.Exact;
-import dev.shardlog.query.model.Query.Exists;
-import dev.shardlog.query.model.Query.Fuzzy;
-import dev.shardlog.query.model.Query.Ids;
-import dev.shardlog.query.model.Query.None;
-import dev.shardlog.query.model.Query.NumberRange;
-import dev.shardlog.query.model.Query.Numbers;
-import dev.shardlog.query.model.Query.Phrase;
-import dev.shardlog.query.model.Query.Prefix;
-import dev.shardlog.query.model.Query.TermRange;
-import dev.shardlog.query.model.Query.Terms;
-import dev.shardlog.query.model.Query.Weighted;
-import dev.shardlog.query.model.Query.Words;
 import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
@@ -29,41 +22,44 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.document.LongPoint;
-import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
-import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.FieldExistsQuery;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
-import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
-import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.Accountable;
 import org.apache.lucene.util.BytesRef;
 
-/** Turns the queries for one index into Lucene's. Fields are scoped to their index, so they find nothing of another. */
+/** Turns the queries for one index into clauses. Fields are scoped to their index, so they find nothing of another. */
 public final class Translator {
-    private static final int MAX_CLAUSES = dev.shardlog.query.model.Query.MAX_CLAUSES;
+    private static final int MAX_CLAUSES = Query.MAX_CLAUSES;
 
     /** Finding a word's spellings takes milliseconds. */
     private static final int MAX_FUZZY_WORDS = 128;
 
-    /** Lucene multiplies and adds boosts as floats, and must not overflow. */
+    /** Boosts are multiplied and added as floats, and must not overflow. */
     private static final double MAX_BOOST = 1e30;
+
+    /** Up to this many terms of a set are looked up one by one, and their postings kept. */
+    private static final int FEW_TERMS = 16;
 
     private final String index;
     private final Vocabulary vocabulary;
     private final Budget budget;
     private final int largestSegment;
-    private double boost = 1;
+
+    /** The product of the boosts around the clause in hand, and of those of them that are above 1. */
+    private float boost = 1;
+
+    private double growth = 1;
     private int words;
     private int fuzzyWords;
 
@@ -79,130 +75,134 @@ public final class Translator {
                 + " clauses, counting each word in each field, and each spelling of a fuzzy word");
     }
 
-    Query translate(dev.shardlog.query.model.Query query, boolean scored) throws IOException {
-        Query translated = build(query, scored);
-        boolean spansValues = query instanceof Prefix
-                || query instanceof TermRange
-                || (query instanceof NumberRange range && range.access() == Access.INDEX && range.from() < range.to());
-        // Such a clause may gather a bit for every document of a segment, and one of terms has an automaton.
-        if (spansValues) {
-            budget.borrow(
-                    largestSegment / Byte.SIZE + (translated instanceof Accountable sized ? sized.ramBytesUsed() : 0));
-        }
-        return translated;
+    Clause everything() {
+        return new TermClause(new Term(Schema.INDEX, index), null);
     }
 
-    private Query build(dev.shardlog.query.model.Query query, boolean scored) throws IOException {
+    Clause translate(Query query, boolean scored) throws IOException {
         return switch (query) {
-            case All() -> new ConstantScoreQuery(new TermQuery(new Term(Schema.INDEX, index)));
-            case None() -> new BooleanQuery.Builder().build();
-            case Words match -> words(match, scored);
-            case Phrase phrase -> phrase(phrase, scored);
-            case Exact(String path, String term) -> new TermQuery(term(path, term, scored));
-            case Fuzzy(String path, String term, Fuzziness fuzziness) -> fuzzy(path, term, fuzziness);
-            case Ids(List<String> ids) ->
-                terms(Schema.KEY, Access.INDEX, ids.stream().map(this::scoped).toList());
-            case Terms(String path, Access access, List<String> terms) -> terms(scoped(path), access, terms);
-            case Prefix(String path, Access access, String prefix) ->
-                new PrefixQuery(new Term(scoped(path), prefix), rewriteFor(access));
-            case TermRange range ->
-                TermRangeQuery.newStringRange(
-                        scoped(range.path()),
-                        range.from(),
-                        range.to(),
-                        range.includeFrom(),
-                        range.includeTo(),
-                        rewriteFor(range.access()));
-            case Numbers(String path, Access access, long[] values) ->
-                access == Access.COLUMN
-                        ? SortedNumericDocValuesField.newSlowSetQuery(scoped(path), values.clone())
-                        : LongPoint.newSetQuery(scoped(path), values);
-            case NumberRange(String path, Access access, long from, long to) ->
-                switch (access) {
-                    case INDEX -> LongPoint.newRangeQuery(scoped(path), from, to);
-                    case COLUMN -> SortedNumericDocValuesField.newSlowRangeQuery(scoped(path), from, to);
-                    case BOTH ->
-                        new IndexOrDocValuesQuery(
-                                translate(new NumberRange(path, Access.INDEX, from, to), false),
-                                translate(new NumberRange(path, Access.COLUMN, from, to), false));
-                };
-            case Exists(String path) -> new FieldExistsQuery(scoped(path));
-            case Bool bool -> bool(bool, scored);
-            case Best best -> new DisjunctionMaxQuery(translate(best.queries(), scored), best.tieBreaker());
-            case Constant constant -> new ConstantScoreQuery(translate(constant.query(), false));
-            case Boost boosted -> boosted(boosted, scored);
+            case Query.None() -> Clause.NOTHING;
+            case Query.Words match -> words(match, scored);
+            case Query.Phrase phrase -> phrase(phrase, scored);
+            case Query.Exact(String path, String term) -> termClause(term(path, term, scored), 1, scored);
+            case Query.Fuzzy(String path, String term, Fuzziness fuzziness) -> fuzzy(path, term, fuzziness, scored);
+            case Query.Bool bool -> bool(bool, scored);
+            case Query.Best best -> new BestClause(translate(best.queries(), scored), best.tieBreaker());
+            case Query.Boost boosted -> boosted(boosted, scored);
+            case Query.Constant constant -> constant(translate(constant.query(), false), scored);
+            case Query.All() -> constant(everything(), scored);
+            case Query.Ids(List<String> ids) ->
+                constant(lucene(new TermInSetQuery(Schema.KEY, bytesOf(ids, this::scoped))), scored);
+            case Query.Terms terms -> constant(terms(terms), scored);
+            case Query.Prefix(String path, Access access, String prefix) ->
+                constant(
+                        values(
+                                path,
+                                access,
+                                Wanted.prefix(new BytesRef(prefix)),
+                                () -> spanning(new PrefixQuery(new Term(scoped(path), prefix)))),
+                        scored);
+            case Query.TermRange range -> constant(termRange(range), scored);
+            case Query.Numbers(String path, Access access, long[] values) ->
+                constant(
+                        numbers(path, access, Ranges.of(values), () -> LongPoint.newSetQuery(scoped(path), values)),
+                        scored);
+            case Query.NumberRange(String path, Access access, long from, long to) ->
+                constant(
+                        numbers(
+                                path,
+                                access,
+                                Ranges.between(from, to),
+                                () -> LongPoint.newRangeQuery(scoped(path), from, to)),
+                        scored);
+            case Query.Exists(String path) -> constant(exists(scoped(path)), scored);
         };
     }
 
-    private Query boosted(Boost boosted, boolean scored) throws IOException {
-        double outer = boost;
-        boost = within(boosted.factor());
-        Query query = new BoostQuery(translate(boosted.query(), scored), boosted.factor());
+    private Clause constant(Clause matching, boolean scored) {
+        return scored ? new ConstantClause(matching, boost) : matching;
+    }
+
+    private Clause boosted(Query.Boost boosted, boolean scored) throws IOException {
+        float outer = boost;
+        double outerGrowth = growth;
+        growth = within(boosted.factor());
+        boost *= boosted.factor();
+        Clause clause = translate(boosted.query(), scored);
         boost = outer;
-        return query;
+        growth = outerGrowth;
+        return clause;
     }
 
     private double within(float factor) {
-        double product = boost * Math.max(1, factor);
+        double product = growth * Math.max(1, factor);
         if (product > MAX_BOOST) {
             throw Failure.invalid("the boosts around a clause may multiply to at most " + MAX_BOOST);
         }
         return product;
     }
 
-    private List<Query> translate(List<dev.shardlog.query.model.Query> queries, boolean scored) throws IOException {
-        List<Query> translated = new ArrayList<>();
-        for (dev.shardlog.query.model.Query query : queries) {
+    private List<Clause> translate(List<Query> queries, boolean scored) throws IOException {
+        List<Clause> translated = new ArrayList<>();
+        for (Query query : queries) {
             translated.add(translate(query, scored));
         }
         return translated;
     }
 
-    private Query bool(Bool bool, boolean scored) throws IOException {
-        BooleanQuery.Builder builder = new BooleanQuery.Builder().setMinimumNumberShouldMatch(bool.minimumShould());
-        translate(bool.must(), scored).forEach(clause -> builder.add(clause, Occur.MUST));
-        translate(bool.filter(), false).forEach(clause -> builder.add(clause, Occur.FILTER));
-        translate(bool.should(), scored).forEach(clause -> builder.add(clause, Occur.SHOULD));
-        translate(bool.mustNot(), false).forEach(clause -> builder.add(clause, Occur.MUST_NOT));
-        if (bool.must().isEmpty() && bool.filter().isEmpty() && bool.should().isEmpty()) {
-            if (bool.mustNot().isEmpty()) {
-                return translate(new All(), false);
-            }
-            builder.add(translate(new All(), false), Occur.FILTER);
+    private Clause bool(Query.Bool bool, boolean scored) throws IOException {
+        boolean onlyExcludes = bool.must().isEmpty()
+                && bool.filter().isEmpty()
+                && bool.should().isEmpty();
+        if (onlyExcludes && bool.mustNot().isEmpty()) {
+            return constant(everything(), scored);
         }
-        return builder.build();
+        return new BoolClause(
+                translate(bool.must(), scored),
+                onlyExcludes ? List.of(everything()) : translate(bool.filter(), false),
+                translate(bool.should(), scored),
+                translate(bool.mustNot(), false),
+                bool.minimumShould());
     }
 
-    private Query words(Words match, boolean scored) throws IOException {
-        List<Query> clauses = new ArrayList<>();
+    private static Clause anyOf(List<Clause> clauses, int least) {
+        return new BoolClause(List.of(), List.of(), clauses, List.of(), least);
+    }
+
+    private Clause words(Query.Words match, boolean scored) throws IOException {
+        List<Clause> clauses = new ArrayList<>();
         for (Analyzers.Word word : Analyzers.words(match.analysis(), match.text(), MAX_CLAUSES + 1)) {
             clauses.add(
                     match.fuzziness() != null
-                            ? fuzzy(match.fields().getFirst().path(), word.text(), match.fuzziness())
+                            ? fuzzy(match.fields().getFirst().path(), word.text(), match.fuzziness(), scored)
                             : inAnyField(match, word.text(), scored));
         }
         if (clauses.size() <= 1) {
             return clauses.isEmpty() ? translate(match.wordless(), scored) : clauses.getFirst();
         }
-        BooleanQuery.Builder builder = new BooleanQuery.Builder();
-        clauses.forEach(clause -> builder.add(clause, match.all() ? Occur.MUST : Occur.SHOULD));
-        return builder.setMinimumNumberShouldMatch(match.minimum().of(match.all() ? 0 : clauses.size()))
-                .build();
+        return match.all()
+                ? new BoolClause(
+                        clauses,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        match.minimum().of(0))
+                : anyOf(clauses, match.minimum().of(clauses.size()));
     }
 
     /**
      * A word counts as common in every field if it is common in one, or a brand's name would score highest in the
      * titles that mention it in passing. Each field where it is less frequent counts it as slightly commoner still.
      */
-    private Query inAnyField(Words match, String word, boolean scored) throws IOException {
+    private Clause inAnyField(Query.Words match, String word, boolean scored) throws IOException {
         List<Term> terms = new ArrayList<>();
         NavigableSet<Long> frequencies = new TreeSet<>();
-        for (Weighted field : match.fields()) {
+        for (Query.Weighted field : match.fields()) {
             within(field.boost());
             terms.add(term(field.path(), word, scored));
             frequencies.add(scored ? vocabulary.frequency(terms.getLast()) : 0);
         }
-        List<Query> any = new ArrayList<>();
+        List<Clause> any = new ArrayList<>();
         for (int i = 0; i < terms.size(); i++) {
             Term term = terms.get(i);
             float factor = scored
@@ -213,13 +213,13 @@ public final class Translator {
                                             .tailSet(vocabulary.frequency(term), false)
                                             .size())
                     : 1;
-            any.add(new BoostQuery(new TermQuery(term), match.fields().get(i).boost() * factor));
+            any.add(termClause(term, match.fields().get(i).boost() * factor, scored));
         }
-        return any.size() == 1 ? any.getFirst() : new DisjunctionMaxQuery(any, match.tieBreaker());
+        return any.size() == 1 ? any.getFirst() : new BestClause(any, match.tieBreaker());
     }
 
     /** Every spelling counts as common as the commonest, or a rare misspelling would outscore the word itself. */
-    private Query fuzzy(String path, String word, Fuzziness fuzziness) throws IOException {
+    private Clause fuzzy(String path, String word, Fuzziness fuzziness, boolean scored) throws IOException {
         if (++fuzzyWords > MAX_FUZZY_WORDS) {
             throw Failure.invalid("a query may have at most " + MAX_FUZZY_WORDS + " fuzzy words, counting each field");
         }
@@ -228,22 +228,33 @@ public final class Translator {
         for (Statistics.Spelling spelling : spellings) {
             commonest = Math.max(commonest, vocabulary.frequency(term(path, spelling.term(), false)));
         }
-        BooleanQuery.Builder builder = new BooleanQuery.Builder();
+        List<Clause> any = new ArrayList<>();
         for (Statistics.Spelling spelling : spellings) {
             Term term = new Term(scoped(path), spelling.term());
-            float factor = Math.max(0, spelling.likeness()) * vocabulary.reweigh(term, commonest);
-            builder.add(new BoostQuery(new TermQuery(term), factor), Occur.SHOULD);
+            any.add(termClause(term, Math.max(0, spelling.likeness()) * vocabulary.reweigh(term, commonest), scored));
         }
-        return builder.build();
+        return anyOf(any, 1);
     }
 
-    private Query phrase(Phrase phrase, boolean scored) throws IOException {
-        List<Analyzers.Word> found = Analyzers.words(phrase.analysis(), phrase.text(), MAX_CLAUSES + 1);
+    private Clause phrase(Query.Phrase phrase, boolean scored) throws IOException {
         PhraseQuery.Builder builder = new PhraseQuery.Builder().setSlop(phrase.slop());
-        for (Analyzers.Word word : found) {
-            builder.add(term(phrase.path(), word.text(), scored), word.position());
+        List<Term> terms = new ArrayList<>();
+        for (Analyzers.Word word : Analyzers.words(phrase.analysis(), phrase.text(), MAX_CLAUSES + 1)) {
+            terms.add(term(phrase.path(), word.text(), scored));
+            builder.add(terms.getLast(), word.position());
         }
-        return found.isEmpty() ? translate(phrase.wordless(), scored) : builder.build();
+        if (terms.size() <= 1) {
+            return terms.isEmpty() ? translate(phrase.wordless(), scored) : termClause(terms.getFirst(), 1, scored);
+        }
+        Similarity.SimScorer similarity = scored ? vocabulary.similarity(boost, terms) : null;
+        Clause inOrder = new LuceneClause(
+                new BoostQuery(builder.build(), boost),
+                vocabulary::searcherOf,
+                similarity == null ? 0 : similarity.score(Float.MAX_VALUE, 1));
+        // Only the documents that have every word are worth their positions.
+        List<Clause> each =
+                terms.stream().<Clause>map(term -> new TermClause(term, null)).toList();
+        return new BoolClause(List.of(inOrder), each, List.of(), List.of(), 0);
     }
 
     private Term term(String path, String text, boolean scored) throws IOException {
@@ -257,19 +268,76 @@ public final class Translator {
         return term;
     }
 
-    private static Query terms(String field, Access access, List<String> terms) {
-        return terms.size() == 1 && access != Access.COLUMN
-                ? new ConstantScoreQuery(new TermQuery(new Term(field, terms.getFirst())))
-                : new TermInSetQuery(
-                        rewriteFor(access),
-                        field,
-                        terms.stream().map(BytesRef::new).toList());
+    private Clause termClause(Term term, float factor, boolean scored) {
+        return new TermClause(term, scored ? vocabulary.similarity(boost * factor, List.of(term)) : null);
     }
 
-    private static MultiTermQuery.RewriteMethod rewriteFor(Access access) {
-        return access == Access.COLUMN
-                ? MultiTermQuery.DOC_VALUES_REWRITE
-                : MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE;
+    private Clause terms(Query.Terms asked) {
+        String field = scoped(asked.path());
+        List<BytesRef> terms = bytesOf(asked.terms(), term -> term);
+        if (asked.access() == Access.COLUMN || terms.size() > FEW_TERMS) {
+            return values(
+                    asked.path(), asked.access(), Wanted.terms(terms), () -> lucene(new TermInSetQuery(field, terms)));
+        }
+        List<Clause> any = terms.stream()
+                .<Clause>map(term -> new TermClause(new Term(field, term), null))
+                .toList();
+        return any.size() == 1 ? any.getFirst() : anyOf(any, 1);
+    }
+
+    private Clause termRange(Query.TermRange range) {
+        BytesRef from = range.from() == null ? null : new BytesRef(range.from());
+        BytesRef to = range.to() == null ? null : new BytesRef(range.to());
+        return values(
+                range.path(),
+                range.access(),
+                Wanted.between(from, range.includeFrom(), to, range.includeTo()),
+                () -> spanning(
+                        new TermRangeQuery(scoped(range.path()), from, to, range.includeFrom(), range.includeTo())));
+    }
+
+    private Clause values(String path, Access access, Wanted wanted, Supplier<Clause> postings) {
+        return switch (access) {
+            case INDEX -> postings.get();
+            case COLUMN -> new ValueClause(scoped(path), wanted, null);
+            case BOTH -> new ValueClause(scoped(path), wanted, postings.get());
+        };
+    }
+
+    /** Only numbers without a column have points. */
+    private Clause numbers(String path, Access access, Ranges ranges, Supplier<org.apache.lucene.search.Query> points) {
+        return access == Access.INDEX
+                ? spanning(points.get())
+                : new ValueClause(scoped(path), Wanted.numbers(ranges), null);
+    }
+
+    private Clause exists(String field) {
+        Clause text = lucene(new FieldExistsQuery(field));
+        return segment -> {
+            FieldInfo built = segment.reader().getFieldInfos().fieldInfo(field);
+            Column changing = segment.leaf().changing(field);
+            if (built != null && built.hasNorms()) {
+                return text.open(segment);
+            }
+            boolean hasTerms = changing != null
+                    ? changing.hasTerms()
+                    : built != null && built.getDocValuesType() == DocValuesType.SORTED_SET;
+            return new ValueClause(field, Wanted.anything(hasTerms), null).open(segment);
+        };
+    }
+
+    /** Such a query may gather a bit for every document of a segment, and one of terms has an automaton. */
+    private Clause spanning(org.apache.lucene.search.Query query) {
+        budget.borrow(largestSegment / Byte.SIZE + (query instanceof Accountable sized ? sized.ramBytesUsed() : 0));
+        return lucene(query);
+    }
+
+    private Clause lucene(org.apache.lucene.search.Query query) {
+        return new LuceneClause(query, vocabulary::searcherOf, 0);
+    }
+
+    private static List<BytesRef> bytesOf(List<String> texts, Function<String, String> name) {
+        return texts.stream().map(name).map(BytesRef::new).toList();
     }
 
     private String scoped(String name) {

@@ -4,7 +4,11 @@ import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.similarities.Similarity;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Translator} asks about the terms of an index. A {@link TermCounter} notes it, and {@link Scoring} answers. */
 interface Vocabulary {
@@ -16,6 +20,12 @@ interface Vocabulary {
 
     /** The factor that makes a term score as if this many documents had it. */
     float reweigh(Term term, long frequency);
+
+    /** What scores a term, or the terms of a phrase. Null if nothing will be scored. */
+    Similarity.@Nullable SimScorer similarity(float boost, List<Term> terms);
+
+    /** What runs a query of Lucene's on a segment. */
+    IndexSearcher searcherOf(LeafReader segment);
 
     /** Names a question about spellings, the same on every indexer. */
     static String nameOf(Term word, Fuzziness fuzziness) {

@@ -22,7 +22,7 @@ public final class SourceWriter implements Closeable {
     private final long[] places;
     private final int[] keys;
     private final List<Dictionary> dictionaries = new ArrayList<>();
-    private final Map<Dictionary, Integer> numbers = new IdentityHashMap<>();
+    private final IdentityHashMap<Dictionary, Integer> numbers = new IdentityHashMap<>();
     private byte[] packed = new byte[0];
     private int added;
     private long textBytes;

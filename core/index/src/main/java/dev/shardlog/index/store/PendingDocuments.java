@@ -36,7 +36,7 @@ final class PendingDocuments {
         }
 
         long bytes() {
-            return OVERHEAD_BYTES + row.bytes().length + text.length;
+            return (long) OVERHEAD_BYTES + row.bytes().length + text.length;
         }
     }
 

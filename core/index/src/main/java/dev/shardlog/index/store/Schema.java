@@ -26,18 +26,6 @@ public final class Schema {
         return scoped.substring(0, scoped.indexOf('/'));
     }
 
-    // STUB: goes with the old search package.
-    public static org.apache.lucene.index.BinaryDocValues documentsOf(org.apache.lucene.index.LeafReader segment)
-            throws java.io.IOException {
-        throw new UnsupportedOperationException();
-    }
-
-    // STUB: goes with the old search package.
-    public static dev.shardlog.documents.writes.Document read(org.apache.lucene.index.BinaryDocValues column, int doc)
-            throws java.io.IOException {
-        throw new UnsupportedOperationException();
-    }
-
     static Term shardTerm(int shard) {
         return new Term(SHARD, Integer.toString(shard));
     }

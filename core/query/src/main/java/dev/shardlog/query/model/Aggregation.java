@@ -35,7 +35,7 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
             int thoroughCandidates)
             implements Shape {
         /** Whether indexers keep their most frequent terms, so that the merged counts may be too low. */
-        boolean keepsCommonest() {
+        public boolean keepsCommonest() {
             return order.getFirst().by() == Order.By.COUNT && order.getFirst().descending();
         }
 

@@ -38,8 +38,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.lucene.index.MergeScheduler;
-import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -228,11 +226,6 @@ class GatewayFuzzTest {
                     @Override
                     public Directory open(int partition) {
                         return new ByteBuffersDirectory();
-                    }
-
-                    @Override
-                    public MergeScheduler newMergeScheduler() {
-                        return new SerialMergeScheduler();
                     }
                 },
                 new IndexerTuning(Duration.ofMillis(300), bufferBytes, 1 << 20, 1, 1 << 16));

@@ -1,0 +1,100 @@
+package dev.shardlog.index.matching;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Matches what at least a number of some others match. */
+final class AnyOf extends Matcher {
+    private final List<Matcher> any;
+    private final int least;
+    private int[] counts = new int[0];
+
+    /** Null if they are too few. */
+    static @Nullable Matcher of(List<Matcher> any, int least) {
+        return any.size() < least
+                ? null
+                : any.size() == least ? AllOf.of(new ArrayList<>(any), List.of()) : new AnyOf(any, least);
+    }
+
+    private AnyOf(List<Matcher> any, int least) {
+        this.any = any;
+        this.least = least;
+    }
+
+    @Override
+    public Effort effort() {
+        return effortOf(any);
+    }
+
+    @Override
+    public long cost(long enough) throws IOException {
+        long sum = 0;
+        for (int i = 0; i < any.size() && sum <= enough; i++) {
+            sum += any.get(i).cost(enough - sum);
+        }
+        return sum;
+    }
+
+    @Override
+    public int next(int doc) throws IOException {
+        int first = NO_MORE_DOCS;
+        for (int i = 0; i < any.size() && first > doc; i++) {
+            first = Math.min(first, any.get(i).next(doc));
+        }
+        return first;
+    }
+
+    @Override
+    public void addTo(Window window) throws IOException {
+        Window found = least == 1 ? window : window.spare();
+        for (Matcher matcher : any) {
+            matcher.addTo(found);
+        }
+        if (least > 1) {
+            retain(found);
+            window.add(found);
+        }
+    }
+
+    @Override
+    public void retain(Window window) throws IOException {
+        if (least > 1) {
+            retainByCounting(window);
+            return;
+        }
+        Window found = window.spare();
+        for (Matcher matcher : any) {
+            Window trial = found.spare().set(window);
+            matcher.retain(trial);
+            found.add(trial);
+        }
+        window.retain(found);
+    }
+
+    private void retainByCounting(Window window) throws IOException {
+        int base = window.base();
+        counts = ArrayUtil.growNoCopy(counts, window.end() - base);
+        for (Matcher matcher : any) {
+            Window trial = window.spare().set(window);
+            matcher.retain(trial);
+            int[] docs = trial.docs();
+            for (int i = 0, size = trial.size(); i < size; i++) {
+                counts[docs[i] - base]++;
+            }
+        }
+        int[] docs = window.docs();
+        int kept = 0;
+        for (int i = 0, size = window.size(); i < size; i++) {
+            int doc = docs[i];
+            docs[kept] = doc;
+            kept += counts[doc - base] >= least ? 1 : 0;
+            counts[doc - base] = 0;
+        }
+        window.truncate(kept);
+    }
+}

@@ -1,0 +1,105 @@
+package dev.shardlog.index.matching;
+
+import dev.shardlog.index.columns.Column;
+import dev.shardlog.index.columns.ColumnReader;
+import dev.shardlog.index.columns.DocSet;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.similarities.Similarity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term of an indexed field.
+ *
+ * @param similarity null if it gives no score
+ */
+public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) implements Clause {
+    /** Lucene's stand-in for the length of a field that keeps none. */
+    private static final long NO_NORM = 1;
+
+    /** If fewer than one in this many of a term's documents repeat it, the others get a lower bound of their own. */
+    private static final int FEW_REPEAT = 4;
+
+    private record NormsKey(String field) {}
+
+    private record Norms(Column column, long least) {}
+
+    @Override
+    public @Nullable Matcher open(SearchedSegment segment) throws IOException {
+        Postings postings = segment.postings(term);
+        Matcher built = postings.docs().count() == 0 ? null : new SetMatcher(postings.docs());
+        if (segment.changed(term.field()).count() > 0) {
+            Clause live = new ValueClause(term.field(), Wanted.terms(List.of(term.bytes())), same -> built);
+            return similarity == null
+                    ? live.open(segment)
+                    : new ConstantClause(live, similarity.score(1, NO_NORM)).open(segment);
+        }
+        if (built == null || similarity == null) {
+            return built;
+        }
+        return segment.reader().getFieldInfos().fieldInfo(term.field()).hasNorms()
+                ? new Scored(segment, built, postings, term.field(), similarity)
+                : new ConstantClause(same -> built, similarity.score(1, NO_NORM)).open(segment);
+    }
+
+    private static final class Scored extends ScoringMatcher {
+        private final Postings postings;
+        private final Similarity.SimScorer similarity;
+        private final ColumnReader norms;
+        private final long leastNorm;
+        private int scored;
+        private int nextRepeated;
+
+        Scored(SearchedSegment segment, Matcher docs, Postings postings, String field, Similarity.SimScorer similarity)
+                throws IOException {
+            super(docs);
+            Norms lengths = segment.cached(
+                    new NormsKey(field),
+                    () -> {
+                        Column column = Column.loadNorms(segment.reader(), field);
+                        return new Norms(column, column.bounds().least());
+                    },
+                    loaded -> loaded.column().bytes());
+            this.postings = postings;
+            this.similarity = similarity;
+            this.norms = segment.leaf().read(lengths.column());
+            this.leastNorm = lengths.least();
+        }
+
+        @Override
+        public void score(Window matches, float[] scores) throws IOException {
+            int[] docs = matches.docs();
+            int[] repeated = postings.repeated().docs();
+            scored = 0;
+            nextRepeated = DocSet.seek(repeated, 0, repeated.length, matches.base());
+            norms.read(docs, matches.size(), lengths -> {
+                int next = nextRepeated;
+                for (int i = 0; i < lengths.size; i++) {
+                    int doc = lengths.docs[i];
+                    next = DocSet.gallop(repeated, next, repeated.length, doc);
+                    int frequency = next < repeated.length && repeated[next] == doc ? postings.frequencies()[next] : 1;
+                    scores[scored + i] = similarity.score(frequency, lengths.values[i]);
+                }
+                nextRepeated = next;
+                scored += lengths.size;
+            });
+        }
+
+        @Override
+        public float bestScore() {
+            return similarity.score(postings.mostFrequency(), leastNorm);
+        }
+
+        @Override
+        void describe(Rivals rivals) {
+            int repeats = postings.repeated().count();
+            if (repeats == 0 || repeats > postings.docs().count() / FEW_REPEAT) {
+                rivals.add(this, bestScore());
+            } else {
+                float once = similarity.score(1, leastNorm);
+                rivals.add(this, once, new SetMatcher(postings.repeated()), bestScore());
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package dev.shardlog.index.matching;
+
+import dev.shardlog.index.columns.ColumnReader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that a clause looks for in a column.
+ *
+ * @param ranges finds them, in one segment's numbers for its terms if it has any
+ */
+public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) {
+    public static Wanted numbers(Ranges ranges) {
+        return new Wanted(false, column -> ranges);
+    }
+
+    public static Wanted anything(boolean hasTerms) {
+        return new Wanted(hasTerms, column -> Ranges.between(Long.MIN_VALUE, Long.MAX_VALUE));
+    }
+
+    public static Wanted terms(List<BytesRef> terms) {
+        Set<BytesRef> wanted = new HashSet<>(terms);
+        return new Wanted(true, column -> {
+            LongStream.Builder built = LongStream.builder();
+            for (BytesRef term : wanted) {
+                int place = column.placeOf(term);
+                if (place >= 0) {
+                    built.add(place);
+                }
+            }
+            return Ranges.of(built.build().toArray()).and(added(column, wanted::contains));
+        });
+    }
+
+    public static Wanted prefix(BytesRef prefix) {
+        // No term in UTF-8 has this byte.
+        byte[] beyond = Arrays.copyOf(BytesRef.deepCopyOf(prefix).bytes, prefix.length + 1);
+        beyond[prefix.length] = (byte) 0xff;
+        return between(prefix, true, new BytesRef(beyond), false);
+    }
+
+    /** A null end is open. */
+    public static Wanted between(@Nullable BytesRef from, boolean withFrom, @Nullable BytesRef to, boolean withTo) {
+        Predicate<BytesRef> wanted = term -> (from == null || term.compareTo(from) >= (withFrom ? 0 : 1))
+                && (to == null || term.compareTo(to) <= (withTo ? 0 : -1));
+        return new Wanted(true, column -> {
+            int first = from == null ? 0 : countBefore(column, from, !withFrom);
+            int end = to == null ? column.column().builtTerms() : countBefore(column, to, withTo);
+            return Ranges.between(first, end - 1L).and(added(column, wanted));
+        });
+    }
+
+    private static int countBefore(ColumnReader column, BytesRef term, boolean withIt) throws IOException {
+        int place = column.placeOf(term);
+        return place < 0 ? ~place : withIt ? place + 1 : place;
+    }
+
+    private static Ranges added(ColumnReader column, Predicate<BytesRef> wanted) throws IOException {
+        LongStream.Builder numbers = LongStream.builder();
+        for (int number = column.column().builtTerms(), end = column.column().termCount(); number < end; number++) {
+            if (wanted.test(column.termOf(number))) {
+                numbers.add(number);
+            }
+        }
+        return Ranges.of(numbers.build().toArray());
+    }
+}

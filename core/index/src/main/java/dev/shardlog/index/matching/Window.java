@@ -1,0 +1,246 @@
+package dev.shardlog.index.matching;
+
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of the documents in a stretch of a segment, as a list or as bits: whichever the last step needed. One thread uses
+ * it for stretch after stretch, so it stays in the processor's cache.
+ */
+public final class Window {
+    public static final int MOST_DOCS = 1 << 16;
+
+    private static final int WORD_SHIFT = 6;
+
+    private int base;
+    private int end;
+    private boolean marked;
+    private long[] words = new long[0];
+    private int[] docs = new int[0];
+    private int size;
+    private @Nullable Window spare;
+
+    /** Empties it, and moves it. The base is a multiple of 64. */
+    public Window reset(int newBase, int newEnd) {
+        base = newBase;
+        end = newEnd;
+        marked = false;
+        size = 0;
+        return this;
+    }
+
+    /** An empty window on the same stretch. Whatever is given this window may take the same one, and its spares. */
+    public Window spare() {
+        if (spare == null) {
+            spare = new Window();
+        }
+        return spare.reset(base, end);
+    }
+
+    public int base() {
+        return base;
+    }
+
+    public int end() {
+        return end;
+    }
+
+    public boolean isMarked() {
+        return marked;
+    }
+
+    public int wordCount() {
+        return (end - base + Long.SIZE - 1) >> WORD_SHIFT;
+    }
+
+    public int size() {
+        if (!marked) {
+            return size;
+        }
+        int count = 0;
+        for (int i = 0, all = wordCount(); i < all; i++) {
+            count += Long.bitCount(words[i]);
+        }
+        return count;
+    }
+
+    public boolean isEmpty() {
+        if (!marked) {
+            return size == 0;
+        }
+        for (int i = 0, all = wordCount(); i < all; i++) {
+            if (words[i] != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Turns it into bits, which the caller may change. The first stands for the base. */
+    public long[] words() {
+        if (!marked) {
+            Arrays.fill(overwrittenWords(), 0, wordCount(), 0);
+            mark(docs, 0, size);
+        }
+        return words;
+    }
+
+    private long[] overwrittenWords() {
+        if (words.length < wordCount()) {
+            words = new long[wordCount()];
+        }
+        marked = true;
+        return words;
+    }
+
+    private void mark(int[] some, int from, int to) {
+        for (int i = from; i < to; i++) {
+            words[(some[i] - base) >> WORD_SHIFT] |= 1L << some[i];
+        }
+    }
+
+    /** Turns it into a rising list of {@link #size} documents. The caller may move some forward, and {@link #truncate}. */
+    public int[] docs() {
+        if (marked) {
+            int count = size();
+            int[] listed = overwrittenDocs(count);
+            for (int i = 0, next = 0; next < count; i++) {
+                int first = base + (i << WORD_SHIFT);
+                long word = words[i];
+                int after = next + Long.bitCount(word);
+                // Four are written whether or not the word has them, since a branch for each would be mispredicted.
+                for (int at = next; word != 0; at += 4) {
+                    listed[at] = first + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                    listed[at + 1] = first + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                    listed[at + 2] = first + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                    listed[at + 3] = first + Long.numberOfTrailingZeros(word);
+                    word &= word - 1;
+                }
+                next = after;
+            }
+        }
+        return docs;
+    }
+
+    private int[] overwrittenDocs(int count) {
+        docs = ArrayUtil.growNoCopy(docs, count + 3);
+        marked = false;
+        size = count;
+        return docs;
+    }
+
+    public void truncate(int count) {
+        size = count;
+    }
+
+    /** Makes it hold a part of a rising list. */
+    public Window set(int[] some, int from, int to) {
+        System.arraycopy(some, from, overwrittenDocs(to - from), 0, to - from);
+        return this;
+    }
+
+    public Window set(Window other) {
+        if (other.marked) {
+            System.arraycopy(other.words, 0, overwrittenWords(), 0, wordCount());
+            return this;
+        }
+        return set(other.docs, 0, other.size);
+    }
+
+    /** Makes it hold the whole stretch. */
+    public Window fill() {
+        Arrays.fill(overwrittenWords(), 0, wordCount(), -1L);
+        words[wordCount() - 1] = -1L >>> -end;
+        return this;
+    }
+
+    public void add(int doc) {
+        words()[(doc - base) >> WORD_SHIFT] |= 1L << doc;
+    }
+
+    /** Adds a part of a rising list. */
+    void add(int[] some, int from, int to) {
+        if (!marked && size == 0) {
+            set(some, from, to);
+        } else if (from < to) {
+            words();
+            mark(some, from, to);
+        }
+    }
+
+    public void add(Window other) {
+        if (!other.marked) {
+            add(other.docs, 0, other.size);
+        } else if (!marked && size == 0) {
+            set(other);
+        } else {
+            long[] mine = words();
+            long[] theirs = other.words;
+            for (int i = 0, all = wordCount(); i < all; i++) {
+                mine[i] |= theirs[i];
+            }
+        }
+    }
+
+    /** Adds the documents of the stretch that a bitset of the whole segment has. */
+    void add(FixedBitSet segment) {
+        Window into = !marked && size == 0 ? this : spare();
+        System.arraycopy(segment.getBits(), base >> WORD_SHIFT, into.overwrittenWords(), 0, wordCount());
+        if (!into.equals(this)) {
+            add(into);
+        }
+    }
+
+    public void retain(FixedBitSet segment) {
+        if (marked) {
+            Window theirs = spare();
+            theirs.add(segment);
+            retain(theirs);
+        } else {
+            sift(segment.getBits(), 0, 0);
+        }
+    }
+
+    /** The other may lose documents too, but only those that this lacks. */
+    public void retain(Window other) {
+        if (marked && !other.marked) {
+            other.sift(words, base, 0);
+            set(other);
+        } else {
+            join(other, 0);
+        }
+    }
+
+    public void remove(Window other) {
+        if (other.marked || other.size > 0) {
+            join(other, -1L);
+        }
+    }
+
+    private void join(Window other, long flip) {
+        long[] theirs = other.words();
+        if (marked) {
+            long[] mine = words;
+            for (int i = 0, all = wordCount(); i < all; i++) {
+                mine[i] &= theirs[i] ^ flip;
+            }
+        } else {
+            sift(theirs, base, flip);
+        }
+    }
+
+    private void sift(long[] bits, int first, long flip) {
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            int doc = docs[i];
+            docs[kept] = doc;
+            kept += (int) ((bits[(doc - first) >> WORD_SHIFT] ^ flip) >>> doc) & 1;
+        }
+        size = kept;
+    }
+}

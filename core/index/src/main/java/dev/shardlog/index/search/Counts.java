@@ -1,0 +1,79 @@
+package dev.shardlog.index.search;
+
+import dev.shardlog.index.columns.Entries;
+import java.util.Arrays;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The documents in each bucket of a {@link Grouping}: in an array, unless a few documents would pay for a large one. */
+final class Counts {
+    private static final int BUCKETS_PER_DOCUMENT = 16;
+    private static final int SPARSE_BYTES = 32;
+
+    interface Visitor {
+        void visit(int bucket, int count);
+    }
+
+    private final Grouping grouping;
+    private final Budget budget;
+    private final @Nullable IntIntHashMap sparse;
+    private int[] dense = new int[0];
+
+    Counts(Grouping grouping, long documents, Budget budget) {
+        this.grouping = grouping;
+        this.budget = budget;
+        this.sparse = grouping.size() > BUCKETS_PER_DOCUMENT * documents ? new IntIntHashMap() : null;
+    }
+
+    void add(Entries grouped) {
+        long[] buckets = grouped.values;
+        if (sparse != null) {
+            int before = sparse.size();
+            for (int i = 0; i < grouped.size; i++) {
+                sparse.addTo((int) buckets[i], 1);
+            }
+            budget.hold((long) SPARSE_BYTES * (sparse.size() - before));
+            return;
+        }
+        int[] counts = withRoom();
+        for (int i = 0; i < grouped.size; i++) {
+            counts[(int) buckets[i]]++;
+        }
+    }
+
+    private int[] withRoom() {
+        int size = grouping.size();
+        if (dense.length < size) {
+            int length = ArrayUtil.oversize(size, Integer.BYTES);
+            budget.hold(4L * (length - dense.length));
+            dense = Arrays.copyOf(dense, length);
+        }
+        return dense;
+    }
+
+    void absorb(Counts other) {
+        if (sparse != null) {
+            other.forEach(sparse::addTo);
+        } else {
+            int[] counts = withRoom();
+            other.forEach((bucket, count) -> counts[bucket] += count);
+        }
+    }
+
+    int of(int bucket) {
+        return sparse != null ? sparse.get(bucket) : bucket < dense.length ? dense[bucket] : 0;
+    }
+
+    /** Visits those that have documents. */
+    void forEach(Visitor visitor) {
+        if (sparse != null) {
+            sparse.forEach(entry -> visitor.visit(entry.key, entry.value));
+        }
+        for (int bucket = 0; bucket < dense.length; bucket++) {
+            if (dense[bucket] > 0) {
+                visitor.visit(bucket, dense[bucket]);
+            }
+        }
+    }
+}
