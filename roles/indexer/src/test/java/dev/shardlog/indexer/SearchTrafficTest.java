@@ -1,0 +1,114 @@
+package dev.shardlog.indexer;
+
+import static dev.shardlog.indexer.SearchTier.CAPACITY_PER_S;
+import static dev.shardlog.indexer.SearchTier.COSTLY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.indexer.SearchTier.Result;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which replicas are asked, and what is refused. All times are simulated. */
+class SearchTrafficTest {
+    private static final String SHOP = "shop";
+    private static final long SECOND_NS = 1_000_000_000;
+
+    private final SearchTier tier = new SearchTier(1);
+    private final long startNs = tier.world.nowNs();
+
+    private Predicate<Result> during(String token, int fromS, int toS) {
+        return result -> result.token().equals(token)
+                && result.sentNs() - startNs >= fromS * SECOND_NS
+                && result.sentNs() - startNs < toS * SECOND_NS;
+    }
+
+    private void finish(int seconds) {
+        tier.world.runFor(Duration.ofSeconds(seconds));
+        tier.world.runUntil(Duration.ofSeconds(20), "the searches to end", () -> tier.unfinished == 0);
+    }
+
+    /** Half of the capacity is in use, and the fault comes after two seconds. */
+    private void assertUnharmedBy(List<String> indexers, Consumer<SimNode> fault) {
+        tier.offer(SHOP, CAPACITY_PER_S / 2, Duration.ofSeconds(7));
+        tier.world.after(Duration.ofSeconds(2), () -> indexers.forEach(name -> fault.accept(tier.indexers.get(name))));
+        finish(7);
+        assertThat(tier.results).allMatch(result -> result.refusal() == null);
+        for (int second = 0; second < 7; second++) {
+            System.out.println("DBG fault " + tier.p99(during(SHOP, second, second + 1)));
+            assertThat(tier.p99(during(SHOP, second, second + 1))).as("second %d", second).isLessThan(250);
+        }
+    }
+
+    private List<String> replicasIn(String zone) {
+        return tier.indexers.keySet().stream()
+                .filter(name -> tier.state.zoneOf(name).equals(zone))
+                .toList();
+    }
+
+    @Test
+    void searchesStayInTheirZone() {
+        tier.offer(SHOP, CAPACITY_PER_S / 4, Duration.ofSeconds(5));
+        finish(5);
+        assertThat(tier.messagesAcrossZones).isLessThan(tier.messages / 100);
+    }
+
+    @Test
+    void slowReplicasLeaveTheirLoadToOtherZones() {
+        List<String> slow = tier.state.layout().replicasOf(0).stream()
+                .filter(replicasIn("zone-0")::contains)
+                .toList();
+        assertThat(slow).hasSize(2);
+        assertUnharmedBy(slow, node -> tier.slowness.put(node.name(), 6.0));
+    }
+
+    @Test
+    void aFrozenIndexerFailsNoSearch() {
+        assertUnharmedBy(List.of("indexer-0"), SimNode::pause);
+    }
+
+    @Test
+    void aSilentZoneFailsNoSearch() {
+        assertUnharmedBy(replicasIn("zone-1"), SimNode::kill);
+    }
+
+    @Test
+    void aBurstIsNotRefused() {
+        tier.offer(SHOP, CAPACITY_PER_S / 4, Duration.ofSeconds(3));
+        tier.world.after(Duration.ofSeconds(1), () -> tier.offer(SHOP, 4 * CAPACITY_PER_S, Duration.ofMillis(100)));
+        finish(3);
+        assertThat(tier.results).allMatch(result -> result.refusal() == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void anOverloadIsRefusedAtOnceAndTheRestIsServed(int times) {
+        tier.offer(SHOP, CAPACITY_PER_S / 4, Duration.ofSeconds(13));
+        tier.world.after(Duration.ofSeconds(1), () -> tier.offer(SHOP, times * CAPACITY_PER_S, Duration.ofSeconds(8)));
+        finish(13);
+        for (int s = 0; s < 13; s++) System.out.println("DBG over " + times + " " + tier.millis(during(SHOP, s, s+1).and(result -> result.refusal() == null && result.tookMs() < 1000)).length+" "+tier.p99(during(SHOP, s, s+1)));
+        assertThat(tier.millis(during(SHOP, 1, 9).and(result -> result.refusal() == null && result.tookMs() < 1000)))
+                .hasSizeGreaterThan((int) (0.85 * CAPACITY_PER_S * 8));
+        assertThat(tier.p99(result -> result.refusal() != null)).isLessThan(100);
+        assertThat(tier.results).allMatch(result -> result.refusal() == null || result.refusal() == Failure.Kind.OVERLOADED);
+        assertThat(tier.millis(during(SHOP, 10, 13).and(result -> result.refusal() != null))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COSTLY, "cheap"})
+    void oneTokensFloodDoesNotDoubleAnothersWait(String flooder) {
+        tier.offer(SHOP, CAPACITY_PER_S / 5, Duration.ofSeconds(9));
+        tier.world.after(Duration.ofSeconds(3), () -> tier.offer(flooder, 3 * CAPACITY_PER_S, Duration.ofSeconds(6)));
+        finish(9);
+        System.out.println("DBG flood " + flooder + " " + tier.p99(during(SHOP, 0, 3)) + " " + tier.p99(during(SHOP, 3, 9)) + " " +tier.millis(during(flooder, 5, 9).and(result -> result.refusal() == null)).length);
+        assertThat(tier.millis(during(SHOP, 0, 9).and(result -> result.refusal() != null))).isEmpty();
+        assertThat(tier.p99(during(SHOP, 3, 9))).isLessThan(2 * tier.p99(during(SHOP, 0, 3)));
+        assertThat(tier.millis(during(flooder, 3, 9).and(result -> result.refusal() == null))).isNotEmpty();
+    }
+}
