@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import dev.shardlog.runtime.Failure;
+
 /**
  * How far a server is behind with the searches of one token. An indexer tells it with each answer.
  *
@@ -11,6 +13,17 @@ public record Load(float backlog, boolean standing) {
 
     /** At this backlog every search is refused. The queue settles where the rest are as many as can be served. */
     private static final double FULL = 3;
+
+    private static final String REFUSAL = "this token sends more searches than the indexers have time for";
+
+    /** What a search is refused with for its token's overload, as against a want of memory. */
+    public static Failure refusal() {
+        return new Failure(Failure.Kind.OVERLOADED, REFUSAL);
+    }
+
+    static boolean isRefusal(Failure failure) {
+        return failure.getMessage().equals(REFUSAL);
+    }
 
     /** The share of new searches to refuse. */
     public double excess() {

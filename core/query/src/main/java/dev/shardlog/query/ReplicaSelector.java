@@ -21,10 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, leaves that
- * when the replicas there have a backlog, and avoids one that is much slower than another. A {@link Hedge} asks the next
+ * when the replicas there are slow or have a backlog. A {@link Hedge} asks the next
  * when the first is silent or refuses.
  */
 final class ReplicaSelector {
@@ -43,6 +44,9 @@ final class ReplicaSelector {
     /** What a request of ours adds to a backlog, until an answer tells better. It keeps them from all going to one. */
     private static final double BACKLOG_PER_REQUEST = 0.05;
 
+    /** About how many recent answers the usual time covers. */
+    private static final int MEMORY = 128;
+
     private static final long NOTICEABLE_NS = Duration.ofMillis(2).toNanos();
 
     /** Makes the request; {@code again} is true once this replica has refused it and the others have been asked. */
@@ -59,6 +63,7 @@ final class ReplicaSelector {
     private final PeerHealth<String> health;
     private final Hedge<String> hedge;
     private final Map<String, ReplicaLoad> loads = new HashMap<>();
+    private double usualNs;
 
     ReplicaSelector(Access access, Network network) {
         this.access = access;
@@ -86,11 +91,13 @@ final class ReplicaSelector {
         ClusterState state = access.metadata.state();
         String zone = state.zoneOf(access.node);
         long nowNs = loop.nowNs();
+        double slowNs = 2 * usualNs + loop.timings().replicaHedge().toNanos();
         List<Candidate> all = new ArrayList<>(replicas.size());
         for (String name : replicas) {
             ReplicaLoad load = loadOf(name);
             double backlog = load.load(nowNs).backlog();
             double cost = (backlog < OTHER_ZONE ? 0 : backlog + BACKLOG_PER_REQUEST * load.unanswered())
+                    + (load.slownessNs(nowNs) > slowNs ? 2 * OTHER_ZONE : 0)
                     + (state.zoneOf(name).equals(zone) ? 0 : OTHER_ZONE);
             all.add(new Candidate(name, load, isUsable(state, name) ? cost : Double.MAX_VALUE));
         }
@@ -122,28 +129,71 @@ final class ReplicaSelector {
         long nowNs = loop.nowNs();
         double least = Double.MAX_VALUE;
         for (int i = 0; i < replicas.size() && least > 0; i++) {
-            if (isUsable(state, replicas.get(i))) {
-                least = Math.min(least, loadOf(replicas.get(i)).load(nowNs).excess());
+            // One that is shunned has no room to offer, but its refusals do count.
+            double excess = loadOf(replicas.get(i)).load(nowNs).excess();
+            if (excess > 0 || isUsable(state, replicas.get(i))) {
+                least = Math.min(least, excess);
             }
         }
         return least == Double.MAX_VALUE ? 0 : least;
     }
 
     <R> CompletableFuture<R> inOrder(List<String> order, Question<R> question) {
-        Layout planned = access.metadata.state().layout();
-        return hedge.within(PATIENCE, order, (name, again) -> {
-                    if (again && haveMoved(order, planned)) {
-                        return failedFuture(new Failure(Failure.Kind.GONE, "its replicas have moved").as(MOVED));
-                    }
-                    return ask(name, question, again);
-                })
-                .exceptionally(error -> {
-                    Failure failure = Failure.of(error);
-                    throw failure.isTransient() || failure.label().equals(MOVED)
-                            ? Failure.retryable("none of " + order + " can answer: " + failure.getMessage())
-                                    .as(failure.label())
-                            : failure;
-                });
+        Asking<R> asking = new Asking<>(order, question);
+        return hedge.within(PATIENCE, order, asking).exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (asking.ending != null) {
+                throw asking.ending;
+            }
+            throw failure.isTransient()
+                    ? Failure.retryable("none of " + order + " can answer: " + failure.getMessage())
+                    : failure;
+        });
+    }
+
+    /** The attempts of one request. */
+    private final class Asking<R> implements Hedge.Attempt<String, R> {
+        private final List<String> order;
+        private final Question<R> question;
+        private final Layout planned = access.metadata.state().layout();
+        private int open;
+
+        /** A transient failure that asking these replicas again would not mend. */
+        @Nullable
+        Failure ending;
+
+        Asking(List<String> order, Question<R> question) {
+            this.order = order;
+            this.question = question;
+        }
+
+        @Override
+        public CompletableFuture<R> ask(String name, boolean again) {
+            if (again && haveMoved(order, planned)) {
+                return failedFuture(end(Failure.retryable("the replicas have moved from " + order)
+                        .as(MOVED)));
+            }
+            open++;
+            return send(name, question, again).handle((answer, error) -> {
+                open--;
+                if (error == null) {
+                    return answer;
+                }
+                Failure failure = Failure.of(error);
+                throw Load.isRefusal(failure) && open == 0 && (again || excess(order) > 0) ? end(failure) : failure;
+            });
+        }
+
+        @Override
+        public boolean isBusy(String name) {
+            return loadOf(name).load(loop.nowNs()).backlog() > 1;
+        }
+
+        /** A hedge ends only on a failure that is not transient. */
+        private Failure end(Failure failure) {
+            ending = failure;
+            return new Failure(Failure.Kind.GONE, failure.getMessage());
+        }
     }
 
     <R> CompletableFuture<R> call(String indexer, Request<R> request) {
@@ -154,7 +204,7 @@ final class ReplicaSelector {
     }
 
     /** It may run in a timer, where a bug would stop the node. That fails only this request. */
-    private <R> CompletableFuture<R> ask(String name, Question<R> question, boolean again) {
+    private <R> CompletableFuture<R> send(String name, Question<R> question, boolean again) {
         ReplicaLoad load = loadOf(name);
         long askedNs = loop.nowNs();
         load.asked();
@@ -162,10 +212,12 @@ final class ReplicaSelector {
                 .thenCompose(repeated -> call(name, question.ask(repeated)))
                 .handle((answer, error) -> {
                     if (error != null) {
-                        load.failed();
-                        throw Bugs.contain("asking " + name, error);
+                        Failure failure = Bugs.contain("asking " + name, error);
+                        load.failed(failure);
+                        throw failure;
                     }
                     load.answered(askedNs);
+                    usualNs += (loop.nowNs() - askedNs - usualNs) / MEMORY;
                     if (answer instanceof IndexerMessages.WithLoad loaded) {
                         load.report(loaded.load());
                     }

@@ -4,7 +4,6 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
@@ -54,8 +53,7 @@ final class Scatter {
             excess = Math.max(excess, selector.excess(group.replicas()));
         }
         if (excess > 0 && access.loop.random().nextDouble() < excess) {
-            throw new Failure(
-                    Failure.Kind.OVERLOADED, "this token sends more searches than the indexers have time for");
+            throw Load.refusal();
         }
     }
 

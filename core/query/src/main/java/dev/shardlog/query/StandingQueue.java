@@ -14,6 +14,9 @@ public final class StandingQueue {
     private static final Duration BEGINS_AFTER = Duration.ofMillis(500);
     private static final Duration ENDS_AFTER = Duration.ofSeconds(1);
 
+    /** A backlog that is an overload however young it is. */
+    private static final double GREAT = 10;
+
     private final Loop loop;
     private boolean wasLong;
     private long sinceNs;
@@ -32,6 +35,7 @@ public final class StandingQueue {
             wasLong = !wasLong;
             sinceNs = loop.awakeNs();
         }
+        standing |= backlog > GREAT;
         return new Load((float) backlog, standing);
     }
 }

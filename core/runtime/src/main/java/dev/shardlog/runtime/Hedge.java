@@ -2,6 +2,8 @@ package dev.shardlog.runtime;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +38,11 @@ public final class Hedge<P> {
     public interface Attempt<P, R> {
         /** {@code again} is true once this peer has refused, and the others have been asked. */
         CompletableFuture<R> ask(P peer, boolean again);
+
+        /** Whether a peer is known to be so busy that asking it early would only add to its queue. */
+        default boolean isBusy(P peer) {
+            return false;
+        }
     }
 
     /** Covers the requests that are under way at the moment when a peer stops. */
@@ -86,7 +93,7 @@ public final class Hedge<P> {
         private int asked;
 
         Race(List<P> peers, Attempt<P, R> attempt, boolean retries) {
-            this.order = health.ranked(peers);
+            this.order = new ArrayList<>(health.ranked(peers));
             this.attempt = attempt;
             this.retries = retries;
         }
@@ -110,21 +117,30 @@ public final class Hedge<P> {
                             3 * usualNs,
                             policy.leastDelay().toNanos(),
                             policy.mostDelay().toNanos());
-                    hedge = loop.schedule(Duration.ofNanos(delayNs), this::hedge);
+                    long askedNs = loop.nowNs();
+                    hedge = loop.schedule(Duration.ofNanos(delayNs), () -> hedge(askedNs, Duration.ofNanos(delayNs)));
                 }
                 ask(peer, false);
             }
         }
 
-        private void hedge() {
+        /** Leaving a peer that has become suspect for a trusted one is free. */
+        private void hedge(long askedNs, Duration delay) {
             int cost = policy.requestsPerHedge();
-            if (cost == 1) {
+            order.subList(asked, order.size())
+                    .sort(Comparator.comparing(peer -> attempt.isBusy(peer) || !health.trusts(peer)));
+            P next = order.get(asked);
+            boolean busy = attempt.isBusy(next);
+            if (cost == 1
+                    || loop.hasElapsed(
+                            askedNs, policy.mostDelay().multipliedBy(2).plus(delay))
+                    || (!busy && health.trusts(next) && !health.trusts(order.get(asked - 1)))) {
                 askNext();
-            } else if (debts.getOrDefault(order.getFirst(), 0) < BURST * cost) {
+            } else if (!busy && debts.getOrDefault(order.getFirst(), 0) < BURST * cost) {
                 debts.merge(order.getFirst(), cost, Integer::sum);
                 askNext();
             } else {
-                hedge = loop.schedule(policy.mostDelay().multipliedBy(2), this::askNext);
+                hedge = loop.schedule(delay, () -> hedge(askedNs, delay));
             }
         }
 

@@ -20,8 +20,10 @@ final class SearchQueue {
     /** About how many recent searches the mean cost covers. */
     private static final int MEMORY = 32;
 
-    /** However slow the searches are, a queue of this many for each lane is no overload. */
+    /** Where searches are slow, a queue of this many for each lane is no overload. */
     private static final int HEALTHY_PER_LANE = 3;
+
+    private static final double LONGEST_HEALTHY_NS = Duration.ofMillis(500).toNanos();
 
     record Waiting(long sinceNs, CompletableFuture<Worker> lane) {}
 
@@ -62,8 +64,14 @@ final class SearchQueue {
     }
 
     Load load() {
-        double healthyNs = Math.max((double) StandingQueue.HEALTHY_WAIT.toNanos(), HEALTHY_PER_LANE * meanNs);
-        return overload.update(waiting.size() * meanNs / Math.max(1, running) / healthyNs);
+        double healthyNs = Math.clamp(
+                HEALTHY_PER_LANE * meanNs, (double) StandingQueue.HEALTHY_WAIT.toNanos(), LONGEST_HEALTHY_NS);
+        return overload.update(waitNs() / healthyNs);
+    }
+
+    /** How long a new search would wait, at the present pace. */
+    double waitNs() {
+        return waiting.size() * meanNs / Math.max(1, running);
     }
 
     boolean isIdle() {

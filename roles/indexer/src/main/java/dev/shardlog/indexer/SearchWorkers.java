@@ -2,7 +2,6 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.query.Load;
 import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
@@ -104,8 +103,8 @@ final class SearchWorkers {
     }
 
     private <T> CompletableFuture<T> enqueue(SearchQueue queue, Callable<T> task) {
-        if (queue.waiting.size() >= MAX_QUEUED_PER_LANE * count) {
-            return CompletableFuture.failedFuture(overloaded());
+        if (queue.waiting.size() >= MAX_QUEUED_PER_LANE * count || queue.waitNs() > LONGEST_WAIT.toNanos() * 0.75) {
+            return CompletableFuture.failedFuture(Load.refusal());
         }
         if (queue.waiting.isEmpty()) {
             queue.servedNs = Math.max(queue.servedNs, turnNs);
@@ -141,7 +140,7 @@ final class SearchWorkers {
     private @Nullable Deque<Worker> lanesFor(SearchQueue queue) {
         while (!queue.waiting.isEmpty() && hasWaited(queue, LONGEST_WAIT)) {
             CompletableFuture<Worker> late = queue.waiting.removeFirst().lane();
-            loop.execute(() -> late.completeExceptionally(overloaded()));
+            loop.execute(() -> late.completeExceptionally(Load.refusal()));
         }
         boolean yields = queue.load().standing() || queue.costly || indexingIsBehind.getAsBoolean();
         if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 4))) {
@@ -172,9 +171,5 @@ final class SearchWorkers {
                 });
             }
         };
-    }
-
-    private static Failure overloaded() {
-        return new Failure(Failure.Kind.OVERLOADED, "too many searches are queued");
     }
 }

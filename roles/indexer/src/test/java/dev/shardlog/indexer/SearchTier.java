@@ -5,12 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.SearchParameters;
@@ -104,7 +104,11 @@ final class SearchTier {
 
     /** The times of some searches in rising order. */
     double[] millis(Predicate<Result> which) {
-        return results.stream().filter(which).mapToDouble(Result::tookMs).sorted().toArray();
+        return results.stream()
+                .filter(which)
+                .mapToDouble(Result::tookMs)
+                .sorted()
+                .toArray();
     }
 
     double p99(Predicate<Result> which) {
@@ -152,7 +156,8 @@ final class SearchTier {
         SearchWorkers lanes = new SearchWorkers(loop, 2, () -> false);
         node.network().serve(IndexerMessages.SearchPartitions.class, search -> {
             String token = search.asker().token();
-            double meanNs = MEAN_NS * slowness.getOrDefault(node.name(), 1.0) * (token.equals(COSTLY) ? COSTLY_TIMES : 1);
+            double meanNs =
+                    MEAN_NS * slowness.getOrDefault(node.name(), 1.0) * (token.equals(COSTLY) ? COSTLY_TIMES : 1);
             return lanes.of(token)
                     .run(() -> Duration.ofNanos((long) (meanNs * world.random().nextDouble(0.5, 1.5))))
                     .thenApply(time ->
