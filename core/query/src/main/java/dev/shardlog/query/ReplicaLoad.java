@@ -13,10 +13,10 @@ final class ReplicaLoad {
     /** Added to an overload until the next answer. Otherwise news that has faded would let a flood in, and not a few. */
     private static final float BACKLOG_PER_REQUEST = 0.5f;
 
-    private static final double LATENCY_FADES_NS = Duration.ofMillis(500).toNanos();
+    private static final double LATENCY_FADES_NS = Duration.ofSeconds(3).toNanos();
 
     /** About how many recent answers the latency covers. */
-    private static final int MEMORY = 8;
+    private static final int MEMORY = 4;
 
     private final Loop loop;
     private Load faded = Load.IDLE;
@@ -32,6 +32,7 @@ final class ReplicaLoad {
     ReplicaLoad(Loop loop) {
         this.loop = loop;
         this.reportedNs = loop.nowNs();
+        this.fadedNs = reportedNs;
         this.answeredNs = reportedNs;
     }
 
