@@ -29,7 +29,9 @@ final class Checkpoints {
     private final SharedFiles files;
     private final String clusterId;
     private final String lineage;
-    private Map<String, Chain> chains = new HashMap<>();
+
+    /** Not by id: a segment that was dropped and has come again has none of its old rows. */
+    private Map<StoredSegment, Chain> chains = new HashMap<>();
     private List<String> held = List.of();
     private long number;
 
@@ -50,12 +52,12 @@ final class Checkpoints {
                 throw new IOException("the last checkpoint was not written in full");
             }
             broken = true;
-            Map<String, Chain> next = new HashMap<>();
+            Map<StoredSegment, Chain> next = new HashMap<>();
             List<Checkpoint.Part> parts = new ArrayList<>();
             for (TableCopy.Part part : copy.parts()) {
                 StoredSegment stored = part.stored();
-                Chain chain = extend(chains.getOrDefault(stored.id(), Chain.EMPTY), part);
-                next.put(stored.id(), chain);
+                Chain chain = extend(chains.getOrDefault(stored, Chain.EMPTY), part);
+                next.put(stored, chain);
                 parts.add(
                         new Checkpoint.Part(stored.id(), stored.names(), chain.files(), part.installed(), part.live()));
             }
@@ -147,7 +149,7 @@ final class Checkpoints {
             long rows = restoreRows(part.changes(), segment, live, target);
             if (continued) {
                 var _ = segment.takeUnsaved();
-                chains.put(part.id(), new Chain(part.changes(), rows));
+                chains.put(segment.stored, new Chain(part.changes(), rows));
             }
         }
         for (Checkpoint.Waiting waiting : checkpoint.pending()) {
