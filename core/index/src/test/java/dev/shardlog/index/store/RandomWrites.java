@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 /** Writes in all the shapes that a skeleton has to get right. The index "shop" has {@link #MAPPING}, and "other" has none. */
 final class RandomWrites {
     static final String MAPPING = """
-            {"properties": {
+            {"mappings": {"properties": {
               "title": {"type": "text", "analyzer": "english", "fields": {"raw": {"type": "keyword"}}},
               "brand": {"type": "keyword", "ignore_above": 8},
               "code": {"type": "keyword", "fields": {"n": {"type": "long"}}},
@@ -27,7 +27,7 @@ final class RandomWrites {
               "rank": {"type": "integer", "doc_values": false},
               "at": {"type": "date"},
               "sale": {"type": "boolean"},
-              "stock": {"properties": {"n": {"type": "long"}, "label": {"type": "text"}}}}}""";
+              "stock": {"properties": {"n": {"type": "long"}, "label": {"type": "text"}}}}}}""";
 
     private static final List<String> WORDS = List.of("oak", "lamp", "Steel", "k\\u00e9ttle", "née", "a\\\"b", "\u007f", "");
 
