@@ -30,29 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Flips bits in the files of running indexers. No answer may change, and no request may fail for good. */
 class DamageTest {
-    private static final List<String> KINDS = List.of(
-            "doc",
-            "dvd",
-            "dvm",
-            "dvp",
-            "dvs",
-            "fdm",
-            "fdt",
-            "fdx",
-            "fnm",
-            "kdd",
-            "kdi",
-            "kdm",
-            "liv",
-            "nvd",
-            "nvm",
-            "pos",
-            "psm",
-            "segments",
-            "si",
-            "tim",
-            "tip",
-            "tmd");
+    private static final List<String> KINDS = List.of("cfe", "cfs", "changes", "checkpoint", "docs", "segments", "si");
     private static final List<String> SEARCHES = List.of(
             "{\"size\":100,\"query\":{\"match\":{\"title\":\"red steel kettle oak lamp café\"}}}",
             "{\"size\":100,\"query\":{\"match_phrase\":{\"title\":\"red oak\"}}}",
@@ -99,7 +77,7 @@ class DamageTest {
         Rig rig = started(1);
         List<String> before = answers(rig);
         for (String harmed : List.of("indexer-1", "indexer-2")) {
-            flipOneBitOfEach(rig.disks.get(harmed), "dvd", rig.world.random());
+            flipOneBitOfEach(rig.disks.get(harmed), "docs", rig.world.random());
             SimBucket.Rule noRebuild = rig.bucket.hold(call -> call.verb() == SimBucket.Verb.GET);
             assertThat(answers(rig)).isEqualTo(before);
             rig.world.runUntil(Duration.ofSeconds(30), "a rebuild to start", () -> noRebuild.hits() > 0);
@@ -171,8 +149,8 @@ class DamageTest {
             write(rig);
             rig.awaitCleanup();
         }
-        // One replaced document is too few for a merge, so its segment keeps a file of deletions.
-        rig.append(Write.upsert("shop", rig.model.documents.keySet().iterator().next(), "{}"));
+        // One changed document is too few for a merge, so its row stays in a file of changes.
+        rig.append(Write.add("shop", rig.model.documents.keySet().iterator().next(), "{\"stock\":1}"));
         rig.awaitCleanup();
         return rig;
     }
@@ -208,6 +186,9 @@ class DamageTest {
     }
 
     private static String kindOf(String name) {
-        return name.contains(IndexFileNames.SEGMENTS) ? IndexFileNames.SEGMENTS : IndexFileNames.getExtension(name);
+        return Stream.of("changes", "checkpoint", IndexFileNames.SEGMENTS)
+                .filter(name::contains)
+                .findFirst()
+                .orElseGet(() -> name.substring(name.lastIndexOf('.') + 1));
     }
 }

@@ -225,13 +225,16 @@ class RecoveryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".dvd", ".dvm", ".tim", ".doc", ".fnm", ".si", ".nvd"})
+    @ValueSource(strings = {".docs", ".cfs", ".cfe", ".si", ".segments_1", "changes-"})
     void swappedFilesAreReplaced(String kind) throws IOException {
         Rig rig = filled(1);
+        rig.append(Write.set("shop", "p1", "{\"n\":1}"));
+        rig.append(Write.set("shop", "p101", "{\"n\":2}"));
+        rig.awaitCleanup();
         MemoryFolders disk = rig.disks.get(FIRST).copy(rig.world.random(), 0);
         Directory folder = disk.open(0);
         List<String> pair =
-                Stream.of(folder.listAll()).filter(name -> name.endsWith(kind)).toList();
+                Stream.of(folder.listAll()).filter(name -> name.contains(kind)).toList();
         folder.rename(pair.get(0), "aside");
         folder.rename(pair.get(1), pair.get(0));
         folder.rename("aside", pair.get(1));
@@ -244,10 +247,14 @@ class RecoveryTest {
         Rig rig = filled(1);
         AtomicBoolean bad = new AtomicBoolean(true);
         MemoryFolders disk = rig.disks.get(FIRST).copy(rig.world.random(), 0);
+        String unreadable = disk.contents.keySet().stream()
+                .filter(name -> name.endsWith(".si"))
+                .findFirst()
+                .orElseThrow();
         disk.folders.put(0, new FilterDirectory(disk.open(0)) {
             @Override
             public IndexInput openInput(String name, IOContext context) throws IOException {
-                if (bad.get() && name.equals("_0.si")) {
+                if (bad.get() && name.equals(unreadable)) {
                     throw new IOException("Input/output error");
                 }
                 return super.openInput(name, context);
@@ -255,7 +262,7 @@ class RecoveryTest {
 
             @Override
             public void deleteFile(String name) throws IOException {
-                bad.compareAndSet(name.equals("_0.si"), false);
+                bad.compareAndSet(name.equals(unreadable), false);
                 super.deleteFile(name);
             }
         });

@@ -7,6 +7,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,8 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -70,7 +69,7 @@ class SnapshotsTest {
         Rig rig = started(1, 1);
         write(rig, 200);
         rig.awaitCleanup();
-        damage(rig.disks.get("indexer-2").contents, ".doc", bytes -> bytes[bytes.length / 2] ^= 1);
+        damage(rig.disks.get("indexer-2").contents, ".cfs", bytes -> bytes[bytes.length / 2] ^= 1);
         assertIsRebuilt(rig, "indexer-2");
     }
 
@@ -80,7 +79,7 @@ class SnapshotsTest {
         Rig rig = started(seed, 1);
         write(rig, 200);
         rig.awaitCleanup();
-        damage(rig.disks.get("indexer-2").contents, ".tim", bytes -> {
+        damage(rig.disks.get("indexer-2").contents, ".cfs", bytes -> {
             for (int at = (int) seed; at < bytes.length; at += 7) {
                 bytes[at] ^= 0x10;
             }
@@ -111,7 +110,7 @@ class SnapshotsTest {
                 call -> call.verb() == SimBucket.Verb.GET && call.key().endsWith("manifest"));
         rig.append(Write.upsert("shop", "one more", "{}"));
         rig.world.runUntil(Duration.ofSeconds(30), "the next upload to start", () -> start.hits() > 0);
-        damage(uploaded, ".doc", bytes -> bytes[bytes.length / 2] ^= 1);
+        damage(uploaded, ".cfs", bytes -> bytes[bytes.length / 2] ^= 1);
         long puts = rig.bucket.count(SimBucket.Verb.PUT);
         start.lift();
         rig.world.runFor(Duration.ofSeconds(2));
@@ -145,8 +144,11 @@ class SnapshotsTest {
     @Test
     void onlyWhatChangedIsUploadedAndOnlyWhatIsMissingIsDownloaded() throws IOException {
         Rig rig = started(1, 1);
-        String filler = "{\"title\":\"" + "filler ".repeat(300) + "\"}";
-        IntStream.range(0, 200).forEach(n -> rig.append(Write.upsert("shop", "big-" + n, filler)));
+        for (int n = 0; n < 200; n++) {
+            // Repeated words would compress to nothing.
+            String title = Arrays.toString(rig.world.random().ints(200).toArray());
+            rig.append(Write.upsert("shop", "big-" + n, "{\"title\":\"" + title + "\"}"));
+        }
         rig.awaitCleanup();
         long whole = rig.bucket.putBytes();
         rig.append(Write.upsert("shop", "one", "{}"));
@@ -159,7 +161,11 @@ class SnapshotsTest {
         assertThat(rig.bucket.count(SimBucket.Verb.GET)).isEqualTo(gets);
 
         Directory folder = rig.disks.get("indexer-1").open(0);
-        folder.deleteFile(SegmentInfos.getLastCommitSegmentsFileName(folder));
+        for (String name : folder.listAll()) {
+            if (name.startsWith("checkpoint-")) {
+                folder.deleteFile(name);
+            }
+        }
         rig.restart("indexer-1", rig.disks.get("indexer-1"));
         rig.awaitReady();
         assertThat(rig.bucket.count(SimBucket.Verb.GET) - gets).isBetween(2L, 5L);

@@ -12,8 +12,8 @@ import org.apache.lucene.store.OutputStreamIndexOutput;
 
 /** A real folder. Nothing in it is synced: it is verified on opening, and can always be rebuilt. */
 public final class DiskFolder extends NIOFSDirectory {
-    /** The file of doc values holds the sources, and so most of the bytes. */
-    private static final String LARGE_FILE = ".dvd";
+    /** The file of sources holds most of the bytes. */
+    private static final String LARGE_FILE = ".docs";
 
     /** Lucene writes 8 KiB at a time. Larger writes get larger pages of the system's cache, which cost less to use. */
     private static final int LARGE_WRITE_BYTES = 128 << 10;

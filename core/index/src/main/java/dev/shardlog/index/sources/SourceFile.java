@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 
@@ -21,7 +22,7 @@ import org.apache.lucene.store.RandomAccessInput;
  * record    | row | dictionary's number: 1 | compressed text |
  * places    for each record, and for the end of the last: | its start: 5 | its row's length: 3 |
  * keys      a hash table with linear probing, 4 bytes a slot: | bits of the key's hash | document's number + 1 |
- * summary   counts, the positions, and the dictionaries
+ * summary   the segment's id, counts, the positions, and the dictionaries
  * </pre>
  */
 public final class SourceFile implements Closeable {
@@ -42,12 +43,15 @@ public final class SourceFile implements Closeable {
     private final Map<Integer, Long> positions = new TreeMap<>();
     private final List<Dictionary> dictionaries = new ArrayList<>();
 
-    /** Takes over the input. */
-    public SourceFile(IndexInput in) throws IOException {
+    /** Takes over the input, which must be the file of the segment with this id. */
+    public SourceFile(IndexInput in, String id) throws IOException {
         this.in = in;
         CodecUtil.checkHeader(in, FORMAT, VERSION, VERSION);
         in.seek(in.length() - CodecUtil.footerLength() - Long.BYTES);
         in.seek(in.readLong());
+        if (!in.readString().equals(id)) {
+            throw new CorruptIndexException("it is another segment's", in);
+        }
         this.documents = in.readVInt();
         this.textBytes = in.readVLong();
         this.placesAt = in.readVLong();

@@ -84,7 +84,7 @@ public final class SourceWriter implements Closeable {
         out.writeBytes(text, from, length);
     }
 
-    public void finish(Map<Integer, Long> positions) throws IOException {
+    public void finish(String id, Map<Integer, Long> positions) throws IOException {
         Invariants.require(added > 0 && added == places.length - 1, "a segment has the documents that were announced");
         places[added] = out.getFilePointer() << SourceFile.ROW_BITS;
         long placesAt = out.alignFilePointer(Long.BYTES);
@@ -95,6 +95,7 @@ public final class SourceWriter implements Closeable {
             out.writeInt(slot);
         }
         long summaryAt = out.getFilePointer();
+        out.writeString(id);
         out.writeVInt(added);
         out.writeVLong(textBytes);
         out.writeVLong(placesAt);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
@@ -32,6 +33,7 @@ final class Checkpoints {
 
     /** Not by id: a segment that was dropped and has come again has none of its old rows. */
     private Map<StoredSegment, Chain> chains = new HashMap<>();
+
     private List<String> held = List.of();
     private long number;
 
@@ -97,6 +99,7 @@ final class Checkpoints {
                 || added > rows.count() * 0.9;
         String name = "changes-" + files.newId();
         CHANGES.write(files.folder(), name, out -> {
+            out.writeString(name);
             DocIdSetIterator docs = new BitSetIterator(whole ? part.live() : unsaved, 0);
             int last = -1;
             for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
@@ -165,6 +168,9 @@ final class Checkpoints {
         long rows = 0;
         for (String name : changes.reversed()) {
             rows += CHANGES.read(files.folder(), name, in -> {
+                if (!in.readString().equals(name)) {
+                    throw new CorruptIndexException("it is another file", name);
+                }
                 long count = 0;
                 int doc = -1;
                 for (int step = in.readVInt(); step > 0; step = in.readVInt(), count++) {

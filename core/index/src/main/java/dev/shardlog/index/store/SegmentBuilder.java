@@ -131,7 +131,7 @@ final class SegmentBuilder {
                     SourceWriter sources = new SourceWriter(
                             folder.createOutput(StoredSegment.SOURCES, IOContext.DEFAULT), documents, dictionary)) {
                 filler.fill(index, sources);
-                sources.finish(positions);
+                sources.finish(id, positions);
                 index.commit();
             }
             return open(id, folder.names());

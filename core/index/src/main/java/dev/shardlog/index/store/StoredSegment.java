@@ -77,7 +77,7 @@ public final class StoredSegment {
         }
         IndexInput in = folder.openInput(SOURCES, IOContext.DEFAULT);
         try (DirectoryReader index = DirectoryReader.open(folder)) {
-            SourceFile sources = new SourceFile(in);
+            SourceFile sources = new SourceFile(in, id);
             if (index.leaves().size() != 1 || index.numDocs() != sources.documents() || index.hasDeletions()) {
                 throw new CorruptIndexException("its index and its sources do not belong together", id);
             }

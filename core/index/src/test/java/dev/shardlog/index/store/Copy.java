@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.documents.writes.Effects;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -47,7 +47,8 @@ final class Copy {
             parent.store.unpin(pin);
         }
         if (!parents.isEmpty()) {
-            IndexStore.regroup(new CheckedFolder(disk, new PageCache(0)), options()).close();
+            IndexStore.regroup(new CheckedFolder(disk, new PageCache(0)), options())
+                    .close();
         }
         open();
     }

@@ -84,7 +84,12 @@ final class History implements Documents {
         Document now = life == null ? null : life.before(Long.MAX_VALUE);
         return now == null
                 ? null
-                : new Whole(now, now.version(), now.seqNo(), Cut.allText(now.source()).skeleton(), now.source().length);
+                : new Whole(
+                        now,
+                        now.version(),
+                        now.seqNo(),
+                        Cut.allText(now.source()).skeleton(),
+                        now.source().length);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.shardlog.index.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -29,7 +27,8 @@ final class RandomWrites {
               "sale": {"type": "boolean"},
               "stock": {"properties": {"n": {"type": "long"}, "label": {"type": "text"}}}}}}""";
 
-    private static final List<String> WORDS = List.of("oak", "lamp", "Steel", "k\\u00e9ttle", "née", "a\\\"b", "\u007f", "");
+    private static final List<String> WORDS =
+            List.of("oak", "lamp", "Steel", "k\\u00e9ttle", "née", "a\\\"b", "\u007f", "");
 
     private final Random random;
     private final int ids;
@@ -46,8 +45,21 @@ final class RandomWrites {
             case 0 -> Write.delete(index, id);
             case 1, 2 -> Write.upsert(index, id, object(random.nextInt(8), new Random(random.nextLong())));
             // The same text again, with other live values.
-            case 3, 4 -> Write.upsert(index, id, object(0, random).replace("}", "\"title\":\"the oak " + id + "\" ,\"price\": " + random.nextInt(3) + ",\"stock\":{\"label\":\"x\",\"n\":" + random.nextInt(3) + "}}"));
-            case 5 -> Write.add(index, id, "{\"" + pick("price", "stock.n", "rank", "free", "title") + "\":" + pick("1", "-2", "0.5") + "}");
+            case 3, 4 ->
+                Write.upsert(
+                        index,
+                        id,
+                        object(0, random)
+                                .replace(
+                                        "}",
+                                        "\"title\":\"the oak " + id + "\" ,\"price\": " + random.nextInt(3)
+                                                + ",\"stock\":{\"label\":\"x\",\"n\":" + random.nextInt(3) + "}}"));
+            case 5 ->
+                Write.add(
+                        index,
+                        id,
+                        "{\"" + pick("price", "stock.n", "rank", "free", "title") + "\":" + pick("1", "-2", "0.5")
+                                + "}");
             default -> Write.set(index, id, object(1 + random.nextInt(2), random));
         };
         return random.nextInt(6) > 0 || write.op() == Op.ADD ? write : conditional(write);
@@ -57,7 +69,12 @@ final class RandomWrites {
         int flags = (random.nextBoolean() ? Conditions.KEYED : 0)
                 | (random.nextBoolean() ? Conditions.SKIP_NOOP : 0)
                 | (random.nextInt(3) == 0 ? Conditions.WITH_SOURCE : 0);
-        return new Write(write.op(), write.index(), write.id(), write.doc(), new Conditions(Conditions.Check.NONE, 0, 0, flags).encode());
+        return new Write(
+                write.op(),
+                write.index(),
+                write.id(),
+                write.doc(),
+                new Conditions(Conditions.Check.NONE, 0, 0, flags).encode());
     }
 
     private String object(int members, Random from) {
@@ -73,7 +90,13 @@ final class RandomWrites {
                 "\"rank\":" + random.nextInt(3),
                 "\"at\":" + pick("\"2026-12-01\"", "\"2026-12-01T10:00:00Z\"", "5"),
                 "\"sale\":" + pick("true", "false", "\"\""),
-                "\"stock\":" + pick("{\"n\":1}", "{ \"label\":" + word() + " }", "null", "{}", "[{\"n\":2,\"label\":\"y\"},{\"n\":3}]"),
+                "\"stock\":"
+                        + pick(
+                                "{\"n\":1}",
+                                "{ \"label\":" + word() + " }",
+                                "null",
+                                "{}",
+                                "[{\"n\":2,\"label\":\"y\"},{\"n\":3}]"),
                 "\"stock.n\":" + random.nextInt(3),
                 "\"free\":" + pick("1", "2", "2.5", "9007199254740993"),
                 "\"new" + random.nextInt(40) + "\":" + pick("4", "4", word())));

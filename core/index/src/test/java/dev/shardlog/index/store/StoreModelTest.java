@@ -43,7 +43,8 @@ class StoreModelTest {
         boolean large = seed % 4 == 3;
         changedBytes = seed % 3 == 0 ? 4_000 : 1 << 30;
         RandomWrites writes = new RandomWrites(random, large ? 1500 : 40);
-        history.state = history.state.apply(history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));
+        history.state = history.state.apply(history.mappings.extend(
+                history.state, "shop", MappingJson.parse(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));
         copies.add(new Copy(history, History.SHARDS, random, changedBytes, List.of()));
         copies.add(new Copy(history, History.SHARDS, random, changedBytes, List.of()));
         for (int step = 0; step < STEPS; step++) {
@@ -62,7 +63,8 @@ class StoreModelTest {
             checkAtRest(copy);
         }
         for (int shard : History.SHARDS) {
-            assertThat(copies.get(0).store.digest(shard).compute()).isEqualTo(copies.get(1).store.digest(shard).compute());
+            assertThat(copies.get(0).store.digest(shard).compute())
+                    .isEqualTo(copies.get(1).store.digest(shard).compute());
         }
     }
 
@@ -83,7 +85,8 @@ class StoreModelTest {
             return;
         }
         if (!copy.jobs.isEmpty() && random.nextBoolean()) {
-            copy.built.add(copy.jobs.remove(random.nextInt(copy.jobs.size())).build().get());
+            copy.built.add(
+                    copy.jobs.remove(random.nextInt(copy.jobs.size())).build().get());
         }
         if (!copy.built.isEmpty() && random.nextBoolean()) {
             copy.store.install(copy.built.remove(random.nextInt(copy.built.size())));
@@ -136,7 +139,8 @@ class StoreModelTest {
             int slot = copy.shards.indexOf(life.shard());
             if (slot >= 0 && !life.scope().equals(Notes.INDEX)) {
                 Document expected = life.before(copy.applied[slot]);
-                assertThat(describe(copy.store.documents().find(life.scope(), life.id()))).isEqualTo(describe(expected));
+                assertThat(describe(copy.store.documents().find(life.scope(), life.id())))
+                        .isEqualTo(describe(expected));
                 count += expected == null ? 0 : 1;
             }
         }
@@ -146,7 +150,8 @@ class StoreModelTest {
     static String describe(Document document) {
         return document == null
                 ? "none"
-                : document.id() + " " + document.version() + " " + document.seqNo() + " " + new String(document.source(), UTF_8);
+                : document.id() + " " + document.version() + " " + document.seqNo() + " "
+                        + new String(document.source(), UTF_8);
     }
 
     private void checkAtRest(Copy copy) throws Exception {
@@ -158,6 +163,7 @@ class StoreModelTest {
         IndexStore.Pin pin = copy.checkpoint();
         assertThat(copy.disk.listAll())
                 .as("no other file is left")
-                .containsExactlyInAnyOrderElementsOf(pin.files().stream().map(IndexFiles.Identity::name).toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        pin.files().stream().map(IndexFiles.Identity::name).toList());
     }
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DocValuesType;
@@ -49,16 +48,23 @@ record ViewCheck(History history, List<Integer> shards, View view, long[] search
                     String key = term.utf8ToString();
                     if (leaf.live().get(doc) && !key.startsWith(Notes.INDEX)) {
                         Document document = leaf.documents().read(doc);
-                        assertThat(shown.put(key, document.seqNo())).as("%s is shown once", key).isNull();
+                        assertThat(shown.put(key, document.seqNo()))
+                                .as("%s is shown once", key)
+                                .isNull();
                         checkState(history.lives.get(key), document);
-                        assertThat(indexed.get(doc)).as(new String(document.source(), UTF_8)).isEqualTo(expected(key, document));
+                        assertThat(indexed.get(doc))
+                                .as(new String(document.source(), UTF_8))
+                                .isEqualTo(expected(key, document));
                     }
                 }
             }
         }
         history.lives.forEach((key, life) -> {
             int slot = shards.indexOf(life.shard());
-            if (slot >= 0 && !key.startsWith(Notes.INDEX) && life.before(searchable[slot]) != null && !wasDeleted(life, searchable[slot], slot)) {
+            if (slot >= 0
+                    && !key.startsWith(Notes.INDEX)
+                    && life.before(searchable[slot]) != null
+                    && !wasDeleted(life, searchable[slot], slot)) {
                 assertThat(shown).containsKey(key);
             }
         });
@@ -73,14 +79,18 @@ record ViewCheck(History history, List<Integer> shards, View view, long[] search
     private void checkState(History.Life life, Document document) {
         int slot = shards.indexOf(life.shard());
         assertThat(document.seqNo()).isLessThan(applied[slot]);
-        assertThat(StoreModelTest.describe(document)).isEqualTo(StoreModelTest.describe(life.before(document.seqNo() + 1)));
-        assertThat(life.states().subMap(document.seqNo() + 1, Math.max(document.seqNo() + 1, searchable[slot]))).isEmpty();
+        assertThat(StoreModelTest.describe(document))
+                .isEqualTo(StoreModelTest.describe(life.before(document.seqNo() + 1)));
+        assertThat(life.states().subMap(document.seqNo() + 1, Math.max(document.seqNo() + 1, searchable[slot])))
+                .isEmpty();
         assertThat(wasDeleted(life, document.seqNo(), slot)).isFalse();
     }
 
     /** By document, the terms and the columns' values of the users' fields. */
     private List<Set<String>> indexed(LeafReader segment) throws IOException {
-        List<Set<String>> all = Stream.<Set<String>>generate(TreeSet::new).limit(segment.maxDoc()).toList();
+        List<Set<String>> all = Stream.<Set<String>>generate(TreeSet::new)
+                .limit(segment.maxDoc())
+                .toList();
         for (FieldInfo field : segment.getFieldInfos()) {
             if (!field.name.contains("/")) {
                 continue;
@@ -96,7 +106,9 @@ record ViewCheck(History history, List<Integer> shards, View view, long[] search
                 SortedSetDocValues values = segment.getSortedSetDocValues(field.name);
                 while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                     for (int i = 0; i < values.docValueCount(); i++) {
-                        all.get(values.docID()).add(field.name + " is " + values.lookupOrd(values.nextOrd()).utf8ToString());
+                        all.get(values.docID())
+                                .add(field.name + " is "
+                                        + values.lookupOrd(values.nextOrd()).utf8ToString());
                     }
                 }
             } else if (field.getDocValuesType() == DocValuesType.SORTED_NUMERIC) {
@@ -114,7 +126,10 @@ record ViewCheck(History history, List<Integer> shards, View view, long[] search
     /** Which of its two columns a dynamic number is in depends on when it was written. */
     private static String numberOf(String name, long value) {
         return name.endsWith(".")
-                ? name.substring(0, name.length() - 1) + " is " + BigDecimal.valueOf(Values.real(value)).stripTrailingZeros().toPlainString()
+                ? name.substring(0, name.length() - 1) + " is "
+                        + BigDecimal.valueOf(Values.real(value))
+                                .stripTrailingZeros()
+                                .toPlainString()
                 : name + " is " + value;
     }
 
