@@ -80,6 +80,11 @@ final class MemberSeeker {
         return seek(requests, order, request, timings.election(), limit);
     }
 
+    /** Like {@link #call}, but through this node's own choice of member. */
+    <R> CompletableFuture<Served<R>> callAny(Request<R> request, Duration limit) {
+        return seek(requests, members, request, timings.election(), limit);
+    }
+
     /** A long poll, for any member. */
     <R> CompletableFuture<Served<R>> poll(Request<R> request) {
         return seek(polls, members, request, timings.metadataSilence(), timings.metadataCall());

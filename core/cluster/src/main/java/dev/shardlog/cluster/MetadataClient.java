@@ -105,7 +105,8 @@ public final class MetadataClient implements Metadata {
         this.members = configured;
         this.timings = loop.timings();
         this.seeker = new MemberSeeker(loop, network, configured);
-        this.syncRound = new Trigger(loop, Duration.ZERO, this::startSyncRound);
+        this.syncRound =
+                new Trigger(loop, sibling == null ? Duration.ZERO : MetadataProtocol.READ_GAP, this::startSyncRound);
         this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
         this.sibling = sibling;
         this.avoidsRelayUntilNs = loop.nowNs();
@@ -293,9 +294,12 @@ public final class MetadataClient implements Metadata {
         nextSync = null;
         syncRounds++;
         long since = since();
+        // The gateways of a large cluster read more often than one member could answer, so they spread over all.
+        CompletableFuture<Served<Delta>> read = sibling != null && since == MetadataProtocol.VERSION_ONLY
+                ? seeker.callAny(new SyncState(since), timings.metadataCall())
+                : seeker.call(new SyncState(since), timings.metadataCall());
         loop.when(
-                seeker.call(new SyncState(since), timings.metadataCall())
-                        .whenComplete((delta, error) -> {
+                read.whenComplete((delta, error) -> {
                             syncRounds--;
                             syncRound.request();
                         })

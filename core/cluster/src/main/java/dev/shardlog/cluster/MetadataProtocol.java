@@ -7,6 +7,7 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public final class MetadataProtocol {
 
     /** A caller that has a relay gives this as its version, so that the leader's answer carries no patches. */
     public static final long VERSION_ONLY = Long.MAX_VALUE;
+
+    /** The least time between two linearizable reads of a member, or of a gateway. Those asked for meanwhile share one. */
+    public static final Duration READ_GAP = Duration.ofMillis(2);
 
     private MetadataProtocol() {}
 

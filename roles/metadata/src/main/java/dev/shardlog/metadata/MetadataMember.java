@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.DifferenceReport;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
@@ -240,11 +241,17 @@ public final class MetadataMember {
                         .commit(request.command(), request.stamp())
                         .thenApply(refusal ->
                                 new Outcome(feed.since(request.since()).ledBy(self), refusal.orElse(null))));
-        serveAsLeader(
-                SyncState.class,
-                (parts, request) -> parts.consensus()
-                        .read()
-                        .thenApply(read -> feed.since(request.since()).ledBy(self)));
+        SharedRead<Done> own = new SharedRead<>(loop, () -> leader().consensus().read());
+        SharedRead<Delta> leaders = new SharedRead<>(
+                loop, () -> running().consensus().forward(new SyncState(MetadataProtocol.VERSION_ONLY)));
+        network.serve(SyncState.class, request -> {
+            if (self.equals(knownLeader())) {
+                return own.join().thenApply(read -> feed.since(request.since()).ledBy(self));
+            }
+            return request.since() == MetadataProtocol.VERSION_ONLY
+                    ? leaders.join()
+                    : running().consensus().forward(request);
+        });
         serveAsLeader(
                 ListConditions.class,
                 (parts, request) -> completedFuture(parts.detector().conditions()));

@@ -130,6 +130,36 @@ final class FeedTreeTest {
     }
 
     @Test
+    void theReadsOfManyGatewaysAreSpreadOverTheMembersAndShareTheLeadersRounds() {
+        growTo(80);
+        Map<String, Integer> reads = new TreeMap<>();
+        List<CompletableFuture<ClusterState>> done = new ArrayList<>();
+        for (int gateway = 20; gateway < 80; gateway++) {
+            SimNode loop = rig.world.start("gateway-" + gateway);
+            MetadataClient client = new MetadataClient(loop, loop.network(), clients.get(gateway));
+            for (int read = 0; read < 100; read++) {
+                loop.schedule(
+                        Duration.ofNanos(rig.world.random().nextLong(1_000_000_000, 2_000_000_000)),
+                        () -> done.add(client.sync()));
+            }
+        }
+        rig.runMillis(1000);
+        rig.world.wires().drop(message -> {
+            boolean amongMembers =
+                    message.from().startsWith("m") && message.to().startsWith("m");
+            if (!message.answer() && (amongMembers || message.from().startsWith("gateway"))) {
+                reads.merge(amongMembers ? "among members" : message.to(), 1, Integer::sum);
+            }
+            return false;
+        });
+        rig.runMillis(1000);
+
+        assertThat(rig.world.await(Futures.all(done))).hasSize(6000);
+        assertThat(reads.remove("among members")).isLessThan(4000);
+        assertThat(reads.values()).hasSize(3).allMatch(count -> count < 3000);
+    }
+
+    @Test
     void aReadThroughARelayOrASiblingIsNeverStale() {
         growTo(40);
         SimNode other = rig.world.start("second-loop");
