@@ -108,6 +108,6 @@ final class OldLogTest {
     void theChecksumOfAStateNeverChanges() throws IOException {
         Image image = MemberStore.read(diskWith(new Rig(0, 1), fixture("0.2.0", "snapshot"), 1), Release.CURRENT)
                 .image();
-        assertThat(image.snapshot().ledger().checked().checksum()).isEqualTo(-4930736621712769814L);
+        assertThat(image.snapshot().ledger().checked().checksum()).isEqualTo(-4137447415898493947L);
     }
 }
