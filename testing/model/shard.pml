@@ -13,7 +13,8 @@
 #define OBJECTS 2
 
 /* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
- * backend of the FIRST segment and of all LATER ones; and any WITHOUT_ switch, which removes a guard. */
+ * backend of the FIRST segment and of all LATER ones; ANNOUNCE, if takeovers may announce their first segments, which
+ * needs the CONTRACT backend; and any WITHOUT_ switch, which removes a guard. */
 
 #define PER_OWNER (CUTS + 1)
 #define SEGMENTS (OWNERS * PER_OWNER)
@@ -30,16 +31,21 @@ byte sent[SEGMENTS];      /* its writer has appended all below this */
 byte confirmed[SEGMENTS]; /* its backend has said that all below this is durable; the writer may hear later */
 byte after[SEGMENTS];     /* the segment that its link ends, at its start */
 bit proposed[SEGMENTS];
+bit announcing[SEGMENTS]; /* its owner has asked the chain to announce it */
+bit adopts[SEGMENTS];     /* its link adds the announced segment before it, too */
 bit swept[SEGMENTS];      /* Chain.fate has called it dead, so its data is gone */
 
 /* The metadata. */
 byte epoch;
 byte last;
 bit linked[SEGMENTS];
+byte announced = NONE;
 
 /* A takeover's call to the backend: seal this segment and find its tail. */
 byte sealing[OWNERS] = NONE;
 byte found[OWNERS] = NONE;
+byte looking[OWNERS] = NONE; /* an earlier owner's announced segment, in which it has yet to look */
+bit adopting[OWNERS];
 
 /* What the outside has been told. */
 byte acknowledgedBy[POSITIONS] = NONE;
@@ -72,16 +78,22 @@ inline reveal(s, limit) {
     p = 0;
 }
 
+#ifdef WITHOUT_KEEPING_ANNOUNCED
+#define IS_KEPT(s) false
+#else
+#define IS_KEPT(s) ((s) == announced)
+#endif
+
 /* So is cleanup. */
 inline sweep() {
     for (q : 0 .. SEGMENTS - 1) {
-        swept[q] = swept[q] || (!linked[q] && (EPOCH_OF(q) < epoch || q < last));
+        swept[q] = swept[q] || (!linked[q] && !IS_KEPT(q) && (EPOCH_OF(q) < epoch || q < last));
     }
     q = 0;
 }
 
 #define BRIDGING (next != NONE)
-#define CAN_OPEN (me < WRITERS && current != NONE && number < PER_OWNER)
+#define CAN_OPEN (me < WRITERS && current != NONE && linked[current] && number < PER_OWNER)
 
 #ifdef WITHOUT_OLD_HALF
 #define DURABLE (BRIDGING -> confirmed[next] : confirmed[current])
@@ -103,6 +115,14 @@ inline sweep() {
 #define ROLL_IS_READY (released >= start[next])
 #endif
 
+#ifdef WITHOUT_ANNOUNCEMENT
+#define MAY_GO_AHEAD (announcing[next] && openingConfirmed[next])
+#elif defined(WITHOUT_OPENING_WAIT)
+#define MAY_GO_AHEAD (announced == next)
+#else
+#define MAY_GO_AHEAD (announced == next && openingConfirmed[next])
+#endif
+
 inline bridge(previous, from) {
     next = me * PER_OWNER + number;
     number++;
@@ -120,14 +140,35 @@ proctype Owner(byte me) {
            epoch + 1 == me;
            epoch = me;
            sealing[me] = last;
+#ifndef WITHOUT_ADOPTION
+           looking[me] = announced;
+#endif
            sweep();
        }
-    :: d_step { /* Propose the end that was found. Nothing is written until that link has committed. */
+#ifdef ANNOUNCE
+    :: d_step { /* Ask the chain to announce the first segment, while the seal is under way. */
+           me < WRITERS && sealing[me] != NONE && number == 0 && !announcing[me * PER_OWNER];
+           announcing[me * PER_OWNER] = 1;
+       }
+    :: d_step { /* Choose another place after all. */
+           sealing[me] != NONE && number == 0 && announcing[me * PER_OWNER] && CUTS > 0;
+           number++;
+       }
+    :: d_step { /* Take writes ahead of the first link. */
+           current == NONE && BRIDGING && MAY_GO_AHEAD;
+           current = next;
+           next = NONE;
+           reveal(after[current], start[current]);
+       }
+#endif
+    :: d_step { /* Propose the end that was found. */
            found[me] != NONE;
            released = found[me];
            flushed = released;
            bridge(sealing[me], released);
            proposed[next] = 1;
+           adopts[next] = adopting[me];
+           adopting[me] = 0;
            sealing[me] = NONE;
            found[me] = NONE;
        }
@@ -142,7 +183,7 @@ proctype Owner(byte me) {
            assert(acknowledgedBy[released] == NONE);
            acknowledgedBy[released] = me;
            released++;
-           mark = MARK;
+           mark = (linked[current] -> MARK : 0);
            reveal(current, mark);
        }
     :: d_step { /* Cut. It may replace a roll that has not been proposed. */
@@ -176,7 +217,7 @@ proctype Owner(byte me) {
 #ifdef WITHOUT_LINK_ONCE
 #define LAST_FITS true
 #else
-#define LAST_FITS (after[s] == last && s > last)
+#define LAST_FITS (s > last && (adopts[s] -> (after[s] == announced && after[announced] == last) : after[s] == last))
 #endif
 
 /* Chain.link. A proposal may arrive at any later time, any number of times. */
@@ -184,6 +225,11 @@ proctype Link(byte s) {
     do
     :: d_step {
            proposed[s] && EPOCH_FITS && LAST_FITS;
+           if
+           :: adopts[s] -> linked[after[s]] = 1; reveal(last, start[after[s]]);
+           :: else;
+           fi;
+           announced = NONE;
            for (q : 0 .. SEGMENTS - 1) {
                linked[q] = q == s || (linked[q] && q < s);
            }
@@ -191,8 +237,15 @@ proctype Link(byte s) {
            reveal(after[s], start[s]);
            sweep();
        }
+    :: d_step { /* Chain.announce. */
+           announcing[s] && announced == NONE && EPOCH_OF(s) == epoch && s > last;
+           announced = s;
+       }
     od
 }
+
+/* The chain contains what is linked, and an announced segment that every takeover will adopt. */
+#define CONTAINS(s) (linked[s] || ((s) == announced && openingConfirmed[s]))
 
 #define HOLDS(s, at) (!swept[s] && (BACKEND_OF(s) == BROKERS -> BROKERS_HOLD(s, at) : \
                       (BACKEND_OF(s) == OBJECTS -> OBJECTS_HOLD(s, at) : CONTRACT_HOLDS(s, at))))
@@ -203,7 +256,7 @@ proctype Promises() {
     :: d_step {
            for (p : 0 .. POSITIONS - 1) {
                for (q : 0 .. SEGMENTS - 1) {
-                   if :: linked[q] && start[q] <= p -> holder = q :: else fi;
+                   if :: CONTAINS(q) && start[q] <= p -> holder = q :: else fi;
                }
                /* An acknowledged write is at its position in the chain. */
                assert(acknowledgedBy[p] == NONE || (acknowledgedBy[p] == EPOCH_OF(holder) && HOLDS(holder, p)));
@@ -213,6 +266,10 @@ proctype Promises() {
 #ifdef REACH_BRIDGED_TAKEOVER
            /* Must fail: a write acknowledged over a bridge is kept by a takeover that beat the link. */
            assert(!(proposed[1] && start[1] == 0 && !linked[1] && acknowledgedBy[0] == 0 && EPOCH_OF(last) > 0));
+#endif
+#ifdef REACH_ADOPTION
+           /* Must fail: a write acknowledged ahead of its owner's first link is kept by the next owner's. */
+           assert(!(adopts[last] && acknowledgedBy[0] == 1));
 #endif
 #ifdef REACH_SECOND_SEGMENT
            /* Must fail: writes are acknowledged on both sides of a join, and a takeover ends the second segment. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends every lane's entries to their shards' writers, one message for each writer at a time. It lives on a loop. */
@@ -81,7 +82,7 @@ public final class Router {
             calls.add(this);
             timer = loop.schedule(timeout, this::timeOut);
             loop.when(
-                    network.call(
+                    detours.call(
                             writer,
                             new Append(entries.array(), attempts.getFirst().aliases()),
                             timeout.multipliedBy(LONGEST_TIMEOUTS),
@@ -164,6 +165,7 @@ public final class Router {
 
     private final Loop loop;
     private final Network network;
+    private final Detours detours;
     private final Trigger flush;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
     private final Set<ShardQueue> paused = new LinkedHashSet<>();
@@ -182,6 +184,7 @@ public final class Router {
         this.loop = loop;
         this.network = network;
         this.routes = routes;
+        this.detours = new Detours(loop, network, this::routes, this::resendTo);
         this.flush = new Trigger(loop, LINGER, this::flush);
         this.lastPauseNs = loop.nowNs() - SLOW_ANSWER.toNanos();
         noteTime(routes);
@@ -216,14 +219,24 @@ public final class Router {
         if (Arrays.equals(before.epochs(), latest.epochs()) || before.shards() == 0) {
             return;
         }
+        waitingLanes(shard -> before.epochs()[shard] != latest.epochs()[shard]).forEach(ShardQueue::startOver);
+    }
+
+    /** The way to a writer has changed, so what was sent the old way is lost. */
+    private void resendTo(Address writer) {
+        int place = routes.writers().indexOf(writer);
+        List<ShardQueue> lanes = waitingLanes(shard -> routes.owners()[shard] == place);
+        List.copyOf(calls).stream()
+                .filter(call -> call.writer.equals(writer))
+                .forEach(call -> call.finish(Failure.unknown(writer + " cannot be reached")));
+        lanes.forEach(ShardQueue::startOver);
+    }
+
+    private List<ShardQueue> waitingLanes(IntPredicate ofShard) {
         Set<ShardQueue> waiting = new LinkedHashSet<>(paused);
         calls.forEach(call -> call.unanswered().forEach(attempt -> waiting.add(attempt.lane())));
         windows.values().forEach(window -> waiting.addAll(window.waiting()));
-        for (ShardQueue lane : waiting) {
-            if (before.epochs()[lane.shard] != latest.epochs()[lane.shard]) {
-                lane.startOver();
-            }
-        }
+        return waiting.stream().filter(lane -> ofShard.test(lane.shard)).toList();
     }
 
     /** Takes newer aliases. Without this, it fetches them from the first writer that refuses its old ones. */

@@ -38,6 +38,12 @@ public record Condition(
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 
+    /** Present once any node's certificate has ended, so that no new connection to it can be made. */
+    public static final String CERTIFICATE_ENDED = "certificate_ended";
+
+    /** The metadata leader adds it to a writer's figures: 1 once the writer has shown that it can take more shards. */
+    public static final String FIT = "fit";
+
     /** Starts each problem that lies in the node's bucket, which a switch to that bucket must heed. */
     public static final String BUCKET_PROBLEM = "the bucket is unfit: ";
 

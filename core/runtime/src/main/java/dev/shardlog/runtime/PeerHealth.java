@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * PROBATION -> TRUSTED     the probation has passed; with a probe, the next one must be answered too
  * </pre>
  *
- * <p>Silence is counted in ticks of the loop and not in time, so a pause of this node is not blamed on a peer. A peer that is
+ * <p>Silence is measured by {@link Loop#awakeNs}, so a pause of this node is not blamed on a peer. A peer that is
  * trusted and has no call waiting costs no timer.
  *
  * @param <P> names a peer
@@ -163,7 +163,7 @@ public final class PeerHealth<P> {
         Duration probation = Duration.ZERO;
         String reason = "";
         int waiting;
-        int quietTicks;
+        long quietSinceNs;
         int failures;
         boolean ticking;
         boolean probing;
@@ -177,7 +177,7 @@ public final class PeerHealth<P> {
 
         void began() {
             if (waiting++ == 0) {
-                quietTicks = 0;
+                quietSinceNs = loop.awakeNs();
             }
             if (!ticking) {
                 ticking = true;
@@ -189,15 +189,14 @@ public final class PeerHealth<P> {
             ticking = waiting > 0 && !forgotten;
             if (ticking) {
                 loop.schedule(tick, this::tick);
-                // The first tick may come at once after the last answer, so it does not count.
-                if (++quietTicks > TICKS_OF_SILENCE) {
+                if (loop.hasBeenAwake(quietSinceNs, policy.silence())) {
                     suspect("no answer for " + policy.silence().toMillis() + " ms");
                 }
             }
         }
 
         void answered() {
-            quietTicks = 0;
+            quietSinceNs = loop.awakeNs();
             failures = 0;
             if (standing == Standing.SUSPECT) {
                 become(Standing.PROBATION);

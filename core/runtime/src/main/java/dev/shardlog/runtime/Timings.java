@@ -41,12 +41,8 @@ public record Timings(double scale) {
                 brokerPatience());
 
         ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
-        ascending(
-                "a backend is left later than it is returned to",
-                linkSilence(),
-                quickAppend(),
-                slowAppend(),
-                backendSilence());
+        ascending("a cut link is noticed before a slow backend", linkSilence(), slowAppend(), backendSilence());
+
         ascending(
                 "a leader is replaced only after several heartbeats",
                 raftHeartbeat().multipliedBy(3),
@@ -156,12 +152,7 @@ public record Timings(double scale) {
         return millis(250);
     }
 
-    /** How soon a backend that was left must confirm its probes, for shards to return to it. */
-    public Duration quickAppend() {
-        return millis(450);
-    }
-
-    /** The wait of a block after which shards leave its backend, if another one answers. */
+    /** The wait of a block after which shards leave its backend, if another one answers and its usual waits are short. */
     public Duration slowAppend() {
         return millis(550);
     }

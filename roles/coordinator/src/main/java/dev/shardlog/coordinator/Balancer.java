@@ -2,12 +2,10 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.runtime.Loop;
-import java.time.Duration;
+import dev.shardlog.runtime.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,8 +23,8 @@ import java.util.function.ToLongFunction;
 
 /** Keeps hot shards on different writers, and evens out the writers' weights, which {@link Heat} gives. */
 final class Balancer {
-    /** A writer that went silent gets shards again only after this long without doing so, or they would bounce. */
-    private static final Duration PROBATION = Duration.ofSeconds(3);
+    /** Writes wait while their shard is taken over, and a writer's takeovers share its loop. */
+    private static final int TAKEOVERS_AT_ONCE = 32;
 
     /** One writer's shards, as the plan so far leaves them. */
     private static final class Hand {
@@ -55,26 +53,39 @@ final class Balancer {
         }
     }
 
-    private final Loop loop;
-    private final Map<String, Long> lastSeenDownNs = new HashMap<>();
-
-    Balancer(Loop loop) {
-        this.loop = loop;
-    }
+    private Balancer() {}
 
     static boolean isEven(ClusterState state) {
         return moves(state, writer -> true).isEmpty();
     }
 
-    Optional<Command> plan(ClusterState state) {
-        for (Member writer : state.members(Role.WRITER)) {
-            if (!writer.up()) {
-                lastSeenDownNs.put(writer.name(), loop.nowNs());
+    /** Only writers that the metadata leader has marked as {@link Condition#FIT} take part. */
+    static Optional<Command> plan(ClusterState state, Map<String, Condition> conditions) {
+        List<MemberCommand.Assign.Move> moves = moves(
+                state,
+                writer -> conditions
+                                .getOrDefault(writer, Condition.STARTING)
+                                .figures()
+                                .getOrDefault(Condition.FIT, 0L)
+                        == 1);
+        List<MemberCommand.Assign.Move> due = paced(state, moves);
+        return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
+    }
+
+    /** A shard that has never been written to has nothing to take over, and does not count. */
+    private static List<MemberCommand.Assign.Move> paced(ClusterState state, List<MemberCommand.Assign.Move> moves) {
+        Map<String, Integer> takeovers = new HashMap<>();
+        state.shards().stream()
+                .filter(shard -> shard.chain().open() != null && !shard.isOpen())
+                .forEach(shard -> takeovers.merge(shard.owner(), 1, Integer::sum));
+        List<MemberCommand.Assign.Move> due = new ArrayList<>();
+        for (MemberCommand.Assign.Move move : moves) {
+            if (state.shard(move.shard()).chain().open() == null
+                    || takeovers.merge(move.to(), 1, Integer::sum) <= TAKEOVERS_AT_ONCE) {
+                due.add(move);
             }
         }
-        lastSeenDownNs.values().removeIf(downNs -> loop.hasElapsed(downNs, PROBATION));
-        List<MemberCommand.Assign.Move> moves = moves(state, writer -> !lastSeenDownNs.containsKey(writer));
-        return moves.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(moves));
+        return due;
     }
 
     /**

@@ -46,6 +46,9 @@ public final class Coordinator {
     private final Loop loop;
     private final Metadata metadata;
 
+    /** What the nodes said when the balancer last had work. */
+    private Map<String, Condition> conditions = Map.of();
+
     /** @param tails {@code LogReader::tails} */
     public Coordinator(
             Loop loop,
@@ -91,11 +94,16 @@ public final class Coordinator {
 
     /** Moves owners and history to where they belong, and reports what is still on its way. */
     private void startPlacing(Presence presence, Drainer drainer) {
-        Duty balancing = new Duty(new Balancer(loop)::plan);
+        Duty balancing = new Duty(state -> Balancer.plan(state, conditions));
         Duty endingDrains = new Duty(Drainer::finish);
         Duty departures = new Duty(Departures::plan);
         loop.every(TICK, () -> {
-            balancing.run();
+            if (!Balancer.isEven(metadata.state())) {
+                loop.detach(metadata.conditions().thenAccept(latest -> {
+                    conditions = latest;
+                    balancing.run();
+                }));
+            }
             drainer.run();
             endingDrains.run();
             departures.run();

@@ -12,7 +12,7 @@ import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
-import dev.shardlog.testkit.World;
+import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
     private static final int SHARDS = 64;
 
-    private final Balancer balancer = new Balancer(new World(1).start("coordinator"));
+    private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<Integer, Long> tails = new TreeMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private Heat heat = new Heat();
@@ -38,6 +38,7 @@ class PlacementTest {
     void spreadOverEightWriters() {
         for (int writer = 0; writer < 8; writer++) {
             String name = "w" + writer;
+            conditions.put(name, new Condition("", Map.of(Condition.FIT, 1L)));
             state = state.apply(new MemberCommand.Join(
                     new Member(name, Role.WRITER, "", "", new Address(name, 1), "", 1, Liveness.UP), 0));
         }
@@ -89,7 +90,7 @@ class PlacementTest {
             nowNs += Heat.PERIOD.toNanos();
             heat.measure(new TreeMap<>(tails), SHARDS, nowNs);
             state = heat.plan(state).map(state::apply).orElse(state);
-            state = balancer.plan(state).map(state::apply).orElse(state);
+            state = Balancer.plan(state, conditions).map(state::apply).orElse(state);
         }
         return epochs() - before;
     }

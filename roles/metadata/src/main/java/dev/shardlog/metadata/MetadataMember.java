@@ -49,7 +49,12 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataMember {
     /** The parts that exist once the gate is passed. */
     private record Running(
-            ScopedLoop loop, MemberStore store, Consensus consensus, Heartbeats heartbeats, FailureDetector detector) {}
+            ScopedLoop loop,
+            MemberStore store,
+            Consensus consensus,
+            Heartbeats heartbeats,
+            FailureDetector detector,
+            Fitness fitness) {}
 
     private static final Duration SHORTEST_SCRUB_PAUSE = Duration.ofSeconds(5);
     private static final long SCRUB_BYTES_PER_SECOND = 1 << 20;
@@ -161,7 +166,13 @@ public final class MetadataMember {
                     members.stream().filter(member -> !member.equals(self)).toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
             FailureDetector detector = new FailureDetector(scope, network, consensus, feed, heartbeats);
-            running = new Running(scope, store, consensus, heartbeats, detector);
+            running = new Running(
+                    scope,
+                    store,
+                    consensus,
+                    heartbeats,
+                    detector,
+                    new Fitness(scope, network, consensus, feed, heartbeats));
             gate = null;
             scrubLater(running);
         } catch (IOException fatal) {
@@ -254,7 +265,8 @@ public final class MetadataMember {
         });
         serveAsLeader(
                 ListConditions.class,
-                (parts, request) -> completedFuture(parts.detector().conditions()));
+                (parts, request) -> completedFuture(
+                        parts.fitness().annotate(parts.detector().conditions())));
         network.serve(NodeHeartbeat.class, beat -> {
             running().detector().heard(beat);
             return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader()));

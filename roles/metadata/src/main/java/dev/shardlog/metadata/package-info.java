@@ -10,6 +10,7 @@
  * network and disk, so it runs in the simulator too. On the leader the {@code Decider} turns each command into a
  * {@code Decision}, at most once by the {@code Sessions}. Committed ones go to the {@code Feed}, which applies their
  * patches and ships them to the other nodes.
- * On the leader, the {@code FailureDetector} turns heartbeats into verdicts.
+ * On the leader, the {@code FailureDetector} turns heartbeats into verdicts, and {@code Fitness} takes shards from
+ * writers that run but cannot write.
  */
 package dev.shardlog.metadata;

@@ -54,7 +54,8 @@ final class CopiesAgreeTest {
                 .asString()
                 .contains("failed its checksum");
         rig.runMillis(60_000);
-        assertThat(rig.world.await(operator.conditions())).containsEntry("w1", Condition.READY);
+        assertThat(rig.world.await(operator.conditions()))
+                .containsEntry("w1", Condition.READY.with(Map.of(Condition.FIT, 1L), List.of()));
     }
 
     @ParameterizedTest

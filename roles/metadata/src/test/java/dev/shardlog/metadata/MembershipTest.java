@@ -103,8 +103,8 @@ final class MembershipTest {
         rig.runMillis(5000);
         assertThat(rig.world.await(observer.conditions()))
                 .hasSize(6)
-                .containsEntry("w0", condition)
-                .containsEntry("w1", Condition.STARTING);
+                .containsEntry("w0", condition.with(Map.of(Condition.FIT, 1L), List.of()))
+                .containsEntry("w1", Condition.STARTING.with(Map.of(Condition.FIT, 1L), List.of()));
         assertThat(observer.state().version()).isEqualTo(version);
     }
 
@@ -150,7 +150,11 @@ final class MembershipTest {
         writers.getFirst().report(condition);
         rig.runMillis(5000);
         assertThat(observer.state().version()).isEqualTo(version);
-        assertThat(rig.world.await(observer.conditions())).containsEntry("w0", condition);
+        assertThat(rig.world.await(observer.conditions()))
+                .containsEntry(
+                        "w0",
+                        condition.with(
+                                Map.of(Condition.FIT, 0L), List.of("the metadata leader cannot call it: no answer")));
 
         MetadataClient client = rig.client(rig.world.start("w-other"));
         rig.write(client, 0, 3);

@@ -2,10 +2,9 @@ package dev.shardlog.writer;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Contact;
+import dev.shardlog.cluster.Knocks;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
-import dev.shardlog.cluster.MetadataProtocol.Knock;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -86,13 +85,9 @@ final class Contacts {
                 .isWithin(loop.timings().knockGap().multipliedBy(3).dividedBy(2));
         for (Member server : calm ? servers.stream().limit(backend.quorum() + 1).toList() : servers) {
             loop.when(
-                    network.call(server.address(), new Knock(), loop.timings().backendSilence()),
+                    Knocks.at(network, server.address(), loop.timings().backendSilence()),
                     done -> answered(link, server, backend.quorum()),
-                    failure -> {
-                        if (failure.kind() == Failure.Kind.RETRYABLE) {
-                            answered(link, server, backend.quorum());
-                        }
-                    });
+                    silent -> {});
         }
     }
 

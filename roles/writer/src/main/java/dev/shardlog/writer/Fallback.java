@@ -15,7 +15,10 @@ import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.PeerHealth.Standing;
 import dev.shardlog.runtime.Timings;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,6 +35,12 @@ final class Fallback {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(40);
 
+    /** A wait is slow only if it is this many times the usual one. */
+    private static final int USUAL_WAITS = 5;
+
+    /** About how many ticks the usual wait covers. A brownout is left long before it has become usual. */
+    private static final int MEMORY_TICKS = 100;
+
     private final Loop loop;
     private final Timings timings;
     private final Metadata metadata;
@@ -39,6 +48,7 @@ final class Fallback {
     private final OwnedShards shards;
     private final Contacts contacts;
     private final PeerHealth<String> health;
+    private final Map<String, Long> usualWaitsNs = new HashMap<>();
 
     Fallback(Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
         this.loop = loop;
@@ -84,6 +94,7 @@ final class Fallback {
 
     /** Call once a tick. */
     void watch() {
+        Map<String, LongSummaryStatistics> waitsNs = new HashMap<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();
             String awaited = "";
@@ -96,16 +107,26 @@ final class Fallback {
                 contacts.progressed(log.segment().backend());
             }
             if (!awaited.isEmpty()) {
-                judge(awaited, shard.progress, log == null || log.current().isQueued());
+                boolean queued = log == null || log.current().isQueued();
+                judge(awaited, shard.progress, queued);
+                if (!queued && health.trusts(awaited)) {
+                    waitsNs.computeIfAbsent(awaited, first -> new LongSummaryStatistics())
+                            .accept(shard.progress.oldestWait().toNanos());
+                }
             }
         }
+        waitsNs.forEach((backend, waits) -> {
+            long usualNs = usualWaitsNs.getOrDefault(backend, 0L);
+            usualWaitsNs.put(backend, usualNs + ((long) waits.getAverage() - usualNs) / MEMORY_TICKS);
+        });
     }
 
     private void judge(String backend, Progress progress, boolean queued) {
         Duration stalled = progress.stalled();
-        boolean isLate = progress.oldestWait().compareTo(timings.slowAppend()) >= 0;
+        Duration limit = slowWaitOn(backend);
+        boolean isLate = progress.oldestWait().compareTo(limit) >= 0;
         boolean isDead = isLate
-                ? stalled.compareTo(timings.slowAppend()) >= 0
+                ? stalled.compareTo(limit) >= 0
                 : stalled.compareTo(timings.linkSilence()) >= 0 && !contacts.reaches(backend);
         if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
             suspect(backend, "has stopped answering");
@@ -113,6 +134,14 @@ final class Fallback {
             // Never for one on probation, or shards would go to and fro between two slow backends.
             suspect(backend, "is slow");
         }
+    }
+
+    /** A store that is always slow is not left for being so. */
+    private Duration slowWaitOn(String backend) {
+        return Duration.ofNanos(Math.clamp(
+                USUAL_WAITS * usualWaitsNs.getOrDefault(backend, 0L),
+                timings.slowAppend().toNanos(),
+                timings.backendSilence().toNanos()));
     }
 
     private boolean hasRefuge(String from, Standing worst) {
@@ -133,7 +162,7 @@ final class Fallback {
     /** A slow answer shows that the backend is better than nothing, and starts its probation again. */
     private CompletableFuture<?> probeSuspect(String backend) {
         return probe(backend, timings.backendSilence()).thenAccept(took -> {
-            if (took.compareTo(timings.quickAppend()) > 0
+            if (took.compareTo(slowWaitOn(backend).dividedBy(2)) > 0
                     && !health.trusts(backend)
                     && hasRefuge(backend, Standing.TRUSTED)) {
                 health.suspect(backend, "is slow");

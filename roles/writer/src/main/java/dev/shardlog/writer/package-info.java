@@ -2,11 +2,11 @@
  * The writer role.
  *
  * <p>A {@link dev.shardlog.writer.Writer} follows the metadata and keeps an {@code OwnedShard} for each shard that it
- * owns. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code SegmentPolicy} decides
+ * owns, which {@code Takeovers} gives a log. Appends come in through the {@code Intake}, which bounds their memory and their wait. {@code SegmentPolicy} decides
  * when and where a shard's log is cut, a {@code LeadIn} warms the destination first, the {@code Linker} commits those
  * cuts, and the {@code TailServer} serves readers from the {@code TailCache}.
  *
- * <p>{@code Fallback} judges which backends have stopped answering, and {@code Meters} measures the traffic to each,
- * which the guard of a plan watches.
+ * <p>{@code Fallback} judges from each shard's {@code Progress} which backends to leave. {@code Contacts} measures the links to
+ * them, by which the metadata leader judges this writer, and {@code Meters} the traffic, which the guard of a plan watches.
  */
 package dev.shardlog.writer;

@@ -66,8 +66,8 @@ class BrokenShardTest {
     }
 
     @Test
-    void aWriterThatReachesNoBackendNamesTheShardsThatTakeNoWrites() {
-        Scene scene = new Scene(1, BROKERS);
+    void aLoneWriterThatReachesNoBackendNamesTheShardsThatTakeNoWrites() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 2, 1, 3, 2), BROKERS);
         String writer = scene.owner(0);
         Wires.Rule cut = scene.world
                 .wires()

@@ -23,6 +23,8 @@ class ModelTest {
     enum Bounds {
         TWO_CUTS("POSITIONS=3 OWNERS=2 WRITERS=1 CUTS=2 FIRST=CONTRACT LATER=CONTRACT"),
         TWO_TAKEOVERS("POSITIONS=3 OWNERS=3 WRITERS=2 CUTS=1 FIRST=CONTRACT LATER=CONTRACT"),
+        ANNOUNCED("POSITIONS=2 OWNERS=3 WRITERS=2 CUTS=1 FIRST=CONTRACT LATER=CONTRACT ANNOUNCE"),
+        THREE_TAKEOVERS("POSITIONS=2 OWNERS=4 WRITERS=3 CUTS=0 FIRST=CONTRACT LATER=CONTRACT ANNOUNCE"),
         BROKERS_TO_OBJECTS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=BROKERS LATER=OBJECTS"),
         OBJECTS_TO_BROKERS("POSITIONS=2 OWNERS=2 WRITERS=1 CUTS=1 FIRST=OBJECTS LATER=BROKERS"),
         TWO_SEALERS_ON_BROKERS("POSITIONS=2 OWNERS=3 WRITERS=1 CUTS=0 FIRST=BROKERS LATER=CONTRACT"),
@@ -55,6 +57,11 @@ class ModelTest {
         "LINK_EPOCH, TWO_CUTS",
         "LINK_ONCE, TWO_CUTS",
         "SEAL, TWO_CUTS",
+        "ANNOUNCEMENT, ANNOUNCED",
+        "OPENING_WAIT, ANNOUNCED",
+        "KEEPING_ANNOUNCED, ANNOUNCED",
+        "ADOPTION, ANNOUNCED",
+        "SEALING_ANNOUNCED, ANNOUNCED",
         "BROKER_SEAL, BROKERS_TO_OBJECTS",
         "SEAL_QUORUM, BROKERS_TO_OBJECTS",
         "INCARNATION, BROKERS_TO_OBJECTS",
@@ -71,10 +78,9 @@ class ModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"BRIDGED_TAKEOVER", "SECOND_SEGMENT"})
-    void theSearchReachesTheHardCases(String situation) throws Exception {
-        assertThat(search(Bounds.BROKERS_TO_OBJECTS.definitions + " REACH_" + situation, "-O0"))
-                .contains("assertion violated");
+    @CsvSource({"BRIDGED_TAKEOVER, BROKERS_TO_OBJECTS", "SECOND_SEGMENT, BROKERS_TO_OBJECTS", "ADOPTION, ANNOUNCED"})
+    void theSearchReachesTheHardCases(String situation, Bounds bounds) throws Exception {
+        assertThat(search(bounds.definitions + " REACH_" + situation, "-O0")).contains("assertion violated");
     }
 
     private String search(String definitions, String optimisation) throws IOException, InterruptedException {

@@ -69,8 +69,12 @@ final class Scene {
     }
 
     Scene(long seed, SimCluster.Shape shape, String backend) {
+        this(seed, shape, backend, 0);
+    }
+
+    Scene(long seed, SimCluster.Shape shape, String backend, int zones) {
         world = new World(seed);
-        cluster = new SimCluster(world, shape, backend);
+        cluster = new SimCluster(world, shape, backend, zones);
         cluster.watch(new ChainWatch());
         cluster.awaitGreen();
         clients = new Clients(cluster);

@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,9 @@ public final class NodeMain {
     /** Never returns. A role, if one is given, must be that of the file. */
     public static void run(@Nullable String role, Path file) {
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
+        // A node that comes back at another address keeps its name, and the JVM would remember the old one for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         String log = System.getProperty(LOG_FILE);
         if (log != null) {
             new LogLimit(Path.of(log), LogLimit.NODE_BYTES).start();

@@ -8,6 +8,10 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -17,12 +21,14 @@ final class ProcessFigures {
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Presence presence;
+    private final Loop loop;
     private final Tls tls;
     private final DiskMonitor disk;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
 
     private ProcessFigures(Loop loop, Presence presence, Tls tls, DiskMonitor disk) {
+        this.loop = loop;
         this.disk = disk;
         this.tls = tls;
         this.presence = presence;
@@ -40,7 +46,14 @@ final class ProcessFigures {
         condition = now;
         Map<String, Long> figures = new TreeMap<>();
         figures.put(Condition.CPU_MICROS, cpuMicros);
-        tls.expiry().ifPresent(end -> figures.put("certificate_expires_s", end.getEpochSecond()));
-        presence.report(now.with(figures, disk.problems()));
+        List<String> problems = new ArrayList<>(disk.problems());
+        tls.expiry().ifPresent(end -> {
+            figures.put("certificate_expires_s", end.getEpochSecond());
+            if (end.isBefore(Instant.EPOCH.plus(loop.wallMicros(), ChronoUnit.MICROS))) {
+                figures.put(Condition.CERTIFICATE_ENDED, 1L);
+                problems.add("its certificate ended at " + end + ", so no new connection to it or from it can be made");
+            }
+        });
+        presence.report(now.with(figures, problems));
     }
 }

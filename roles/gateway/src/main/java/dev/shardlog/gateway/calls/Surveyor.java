@@ -44,6 +44,10 @@ public final class Surveyor {
         return created(metadata.state());
     }
 
+    public ClusterState latest() {
+        return metadata.state();
+    }
+
     private static ClusterState created(ClusterState state) {
         if (!state.isCreated()) {
             throw Failure.retryable("this node has not heard from the metadata store yet");

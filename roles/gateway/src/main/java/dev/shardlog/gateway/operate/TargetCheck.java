@@ -52,7 +52,7 @@ public final class TargetCheck {
             return completedFuture(new Check(obstacle, List.of(), null, List.of()));
         }
         boolean lenient = force || isBackOut(state, order);
-        return Trials.run(loop, cluster, state, order.to(), lenient && !dryRun)
+        return Trials.run(loop, cluster, surveyor::latest, order.to(), lenient && !dryRun)
                 .thenCombine(
                         surveyor.conditions(),
                         (trials, conditions) -> judge(state, order, lenient, trials, conditions.orElse(Map.of())));

@@ -14,12 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has every writer that owns a shard append and read on a backend. Each is pinged meanwhile, which tells one that
- * waits for the backend, and is waited for, from one that is paused or cut off, and is not.
+ * waits for the backend, and is waited for, from one that is paused or cut off, and is not. Nor is one that loses its shards
+ * meanwhile, as a writer that reaches no backend soon does.
  */
 final class Trials {
     static final String PASSED = "passed";
@@ -60,25 +62,29 @@ final class Trials {
 
     private final Loop loop;
     private final ClusterCalls cluster;
+    private final Supplier<ClusterState> latest;
     private final String backend;
     private final boolean firstPassSuffices;
     private final List<Attempt> attempts = new ArrayList<>();
     private final CompletableFuture<List<Trial>> result = new CompletableFuture<>();
     private boolean anyPassed;
 
-    private Trials(Loop loop, ClusterCalls cluster, String backend, boolean firstPassSuffices) {
+    private Trials(
+            Loop loop, ClusterCalls cluster, Supplier<ClusterState> latest, String backend, boolean firstPassSuffices) {
         this.loop = loop;
         this.cluster = cluster;
+        this.latest = latest;
         this.backend = backend;
         this.firstPassSuffices = firstPassSuffices;
     }
 
     /** Never fails. */
     static CompletableFuture<List<Trial>> run(
-            Loop loop, ClusterCalls cluster, ClusterState state, String backend, boolean firstPassSuffices) {
+            Loop loop, ClusterCalls cluster, Supplier<ClusterState> latest, String backend, boolean firstPassSuffices) {
+        ClusterState state = latest.get();
         Set<String> owners =
                 state.shards().stream().filter(Shard::isOpen).map(Shard::owner).collect(Collectors.toSet());
-        Trials trials = new Trials(loop, cluster, backend, firstPassSuffices);
+        Trials trials = new Trials(loop, cluster, latest, backend, firstPassSuffices);
         state.members(Role.WRITER).stream()
                 .filter(writer -> writer.up() && owners.contains(writer.name()))
                 .forEach(writer -> trials.attempts.add(trials.new Attempt(writer)));
@@ -105,6 +111,10 @@ final class Trials {
     }
 
     private void watch() {
+        Set<String> owners = latest.get().shards().stream().map(Shard::owner).collect(Collectors.toSet());
+        if (attempts.stream().anyMatch(attempt -> owners.contains(attempt.writer.name()))) {
+            attempts.removeIf(attempt -> !owners.contains(attempt.writer.name()));
+        }
         conclude();
         if (result.isDone()) {
             return;

@@ -1,0 +1,162 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.PeerHealth;
+import dev.shardlog.runtime.Timings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's judgement of which running nodes can do their work. It commits what {@link Handover} decides, tells health what
+ * is wrong, and marks the writers that the coordinator may give more shards. It stores nothing: a new leader finds it all out
+ * again within a few knocks.
+ */
+final class Fitness {
+    private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
+    private static final Duration FIRST_PROBATION = Duration.ofSeconds(3);
+    private static final Duration LONGEST_PROBATION = Duration.ofSeconds(24);
+
+    private final Loop loop;
+    private final Timings timings;
+    private final Duration tick;
+    private final Consensus consensus;
+    private final Feed feed;
+    private final Heartbeats heartbeats;
+    private final Dials dials;
+    /** A writer that has had a fault gets shards again only after a probation, or they would bounce. */
+    private final PeerHealth<String> health;
+
+    /** The run of each writer that its standing is about. A restart is no relapse. */
+    private final Map<String, Long> runs = new HashMap<>();
+
+    private boolean moving;
+
+    Fitness(Loop loop, Network network, Consensus consensus, Feed feed, Heartbeats heartbeats) {
+        this.loop = loop;
+        this.timings = loop.timings();
+        this.tick = timings.knockGap().dividedBy(4);
+        this.consensus = consensus;
+        this.feed = feed;
+        this.heartbeats = heartbeats;
+        this.dials = new Dials(loop, network);
+        this.health = new PeerHealth<>(
+                loop,
+                new PeerHealth.Policy(
+                        timings.linkSilence(), 1, timings.knockGap(), FIRST_PROBATION, LONGEST_PROBATION));
+        loop.every(tick, this::check);
+    }
+
+    /** Adds the leader's findings to what the nodes have said of themselves. */
+    Map<String, Condition> annotate(Map<String, Condition> conditions) {
+        Map<String, Condition> annotated = new TreeMap<>(conditions);
+        for (Member node : feed.state().members().values()) {
+            annotated.computeIfPresent(node.name(), (name, said) -> said.with(Map.of(), dialProblems(node)));
+        }
+        List<Handover.Writer> writers = writers();
+        Handover handover = new Handover(feed.state(), timings, writers);
+        for (Handover.Writer writer : writers) {
+            List<String> missed = handover.missedBy(writer);
+            boolean fit = writer.alert() && !writer.undialable() && writer.trusted() && missed.isEmpty();
+            List<String> problems = missed.stream()
+                    .map(backend -> "it does not reach backend '" + backend + "', which another writer does")
+                    .toList();
+            annotated.computeIfPresent(
+                    writer.name(), (name, said) -> said.with(Map.of(Condition.FIT, fit ? 1L : 0L), problems));
+        }
+        return annotated;
+    }
+
+    private List<String> dialProblems(Member node) {
+        return dials
+                .failure(node)
+                .map(why -> "the metadata leader cannot call it: " + why)
+                .or(() -> dials.wasEverAnswered(node)
+                        ? Optional.empty()
+                        : Optional.of("it has not answered the metadata leader yet"))
+                .stream()
+                .toList();
+    }
+
+    /** Followers note who was down too, so that a probation outlasts an election. */
+    private void check() {
+        for (Member writer : feed.state().members(Role.WRITER)) {
+            Long earlier = runs.put(writer.name(), writer.incarnation());
+            if (earlier != null && earlier != writer.incarnation()) {
+                health.forget(writer.name());
+                health.suspect(writer.name(), "it has restarted");
+            } else if (!writer.up() && !feed.state().hasLeft(writer.name())) {
+                health.suspect(writer.name(), "it is down");
+            } else if (!consensus.leads()) {
+                health.answered(writer.name());
+            }
+        }
+        if (consensus.leads()) {
+            lead();
+        } else {
+            dials.clear();
+        }
+    }
+
+    private void lead() {
+        for (Member node : feed.state().members().values()) {
+            if (node.up()) {
+                dials.watch(node, isBeating(node), tick);
+            } else {
+                dials.forget(node);
+            }
+        }
+        List<Handover.Writer> writers = writers();
+        Handover handover = new Handover(feed.state(), timings, writers);
+        List<MemberCommand.Assign.Move> moves = handover.moves();
+        Map<String, Long> losses = moves.stream()
+                .collect(Collectors.groupingBy(
+                        move -> feed.state().shard(move.shard()).owner(), TreeMap::new, Collectors.counting()));
+        for (Handover.Writer writer : writers) {
+            if (writer.undialable()
+                    || losses.containsKey(writer.name())
+                    || handover.missedBy(writer).stream().anyMatch(backend -> handover.isCutOff(writer, backend))) {
+                health.suspect(writer.name(), "it cannot write");
+            } else {
+                health.answered(writer.name());
+            }
+        }
+        if (!moves.isEmpty() && !moving) {
+            LOG.warn("shards leave writers that run but cannot write: {}", losses);
+            moving = true;
+            loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
+        }
+    }
+
+    private List<Handover.Writer> writers() {
+        List<Handover.Writer> writers = new ArrayList<>();
+        for (Member writer : feed.state().members(Role.WRITER)) {
+            Condition said = heartbeats.of(writer).condition();
+            if (writer.up() && said != null) {
+                writers.add(new Handover.Writer(
+                        writer.name(),
+                        said,
+                        dials.failure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
+                        isBeating(writer) && dials.answers(writer),
+                        health.trusts(writer.name())));
+            }
+        }
+        return writers;
+    }
+
+    private boolean isBeating(Member node) {
+        return !loop.hasBeenAwake(heartbeats.of(node).heardNs(), timings.overdueHeartbeat());
+    }
+}

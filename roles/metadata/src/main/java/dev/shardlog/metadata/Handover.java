@@ -1,0 +1,151 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Contact;
+import dev.shardlog.cluster.MemberCommand.Assign.Move;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.Traffic;
+import dev.shardlog.log.Segment;
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Timings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Decides which shards leave a writer that runs and cannot write. A shard moves only to a writer that has just shown that it
+ * can do what the owner cannot. So nothing moves when a backend fails for everyone, or when the fault is the leader's own.
+ *
+ * <table>
+ * <caption>When a shard moves</caption>
+ * <tr><th>Its owner</th><th>After</th></tr>
+ * <tr><td>cannot be called</td><td>{@link Timings#linkSilence}</td></tr>
+ * <tr><td>reaches no backend to write to, or not one that its takeover needs</td><td>the same</td></tr>
+ * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
+ * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
+ * </table>
+ */
+final class Handover {
+    /**
+     * A writer that is up, as the leader sees it.
+     *
+     * @param undialable whether it is known that it cannot be called
+     * @param alert whether it answers calls, and its condition is fresh
+     * @param trusted whether it has had no fault lately
+     */
+    record Writer(String name, Condition condition, boolean undialable, boolean alert, boolean trusted) {
+        Contact contact(String backend) {
+            return Contact.of(condition, backend);
+        }
+    }
+
+    private final ClusterState state;
+    private final Timings timings;
+    private final List<Writer> writers;
+
+    Handover(ClusterState state, Timings timings, List<Writer> writers) {
+        this.state = state;
+        this.timings = timings;
+        this.writers = writers;
+    }
+
+    /** The backends that another writer reaches and this one does not. */
+    List<String> missedBy(Writer writer) {
+        return state.backends().keySet().stream()
+                .filter(backend ->
+                        !reaches(writer, backend) && writers.stream().anyMatch(other -> hasJustReached(other, backend)))
+                .toList();
+    }
+
+    /** Whether this writer has been cut off from a backend for a while that another has reached all along. */
+    boolean isCutOff(Writer writer, String backend) {
+        return writers.stream().anyMatch(other -> outreaches(other, writer, backend, timings.linkSilence()));
+    }
+
+    List<Move> moves() {
+        Map<String, Writer> troubled = new HashMap<>();
+        for (Writer writer : writers) {
+            if (writer.undialable()
+                    || !missedBy(writer).isEmpty()
+                    || !writer.condition().unwritable().isEmpty()) {
+                troubled.put(writer.name(), writer);
+            }
+        }
+        if (troubled.isEmpty()) {
+            return List.of();
+        }
+        Map<String, Integer> counts = new HashMap<>();
+        state.shards().forEach(shard -> counts.merge(shard.owner(), 1, Integer::sum));
+        Comparator<Writer> best = Comparator.comparing((Writer heir) -> !heir.trusted())
+                .thenComparing(heir -> counts.getOrDefault(heir.name(), 0));
+        List<Move> moves = new ArrayList<>();
+        for (Shard shard : state.shards()) {
+            Writer owner = troubled.get(shard.owner());
+            if (owner != null) {
+                writers.stream().filter(heirsOf(shard, owner)).min(best).ifPresent(heir -> {
+                    counts.merge(heir.name(), 1, Integer::sum);
+                    moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
+                });
+            }
+        }
+        return moves;
+    }
+
+    private Predicate<Writer> heirsOf(Shard shard, Writer owner) {
+        Set<String> needed = new TreeSet<>(Set.of(shard.backend()));
+        shard.chain().unended().stream().map(Segment::backend).forEach(needed::add);
+        boolean isStranded = shard.isOpen()
+                ? state.backends().values().stream()
+                        .filter(backend -> !backend.excluded() || needed.contains(backend.name()))
+                        .map(BackendSpec::name)
+                        .noneMatch(backend -> reaches(owner, backend))
+                : !needed.stream().allMatch(backend -> reaches(owner, backend));
+        boolean isUnwritable = owner.condition().unwritable().contains(shard.number());
+        return heir -> !heir.name().equals(owner.name())
+                && !heir.undialable()
+                && !state.isLeaving(heir.name())
+                && needed.stream().allMatch(backend -> hasJustReached(heir, backend))
+                && (owner.undialable()
+                        || (isStranded
+                                && needed.stream()
+                                        .anyMatch(backend -> outreaches(heir, owner, backend, timings.linkSilence())))
+                        || outreaches(heir, owner, shard.target(), timings.patientSilence())
+                        || (isUnwritable
+                                && heir.trusted()
+                                && needed.stream().allMatch(backend -> isWritingTo(heir, backend))));
+    }
+
+    private boolean reaches(Writer writer, String backend) {
+        return writer.contact(backend).isWithin(timings.linkSilence());
+    }
+
+    /** If the backend had died when another writer last heard it, this would no longer hold. */
+    private boolean hasJustReached(Writer writer, String backend) {
+        return writer.alert() && writer.contact(backend).isWithin(timings.overdueHeartbeat());
+    }
+
+    /** After an outage writers connect again one by one, so being first counts only after a longer time. */
+    private boolean outreaches(Writer heir, Writer owner, String backend, Duration leastSilence) {
+        Duration silence = owner.contact(backend).silence();
+        Duration unbroken = heir.contact(backend).unbroken();
+        return silence.compareTo(leastSilence) >= 0
+                && hasJustReached(heir, backend)
+                && (unbroken.compareTo(silence) >= 0 || unbroken.compareTo(timings.patientSilence()) >= 0);
+    }
+
+    private boolean isWritingTo(Writer writer, String backend) {
+        Traffic traffic = Traffic.of(writer.condition(), backend);
+        return traffic.writes() > 0
+                && traffic.refused() == 0
+                && writer.condition().ready()
+                && writer.contact(backend).unbroken().compareTo(timings.settling()) >= 0
+                && writer.condition().unwritable().isEmpty();
+    }
+}

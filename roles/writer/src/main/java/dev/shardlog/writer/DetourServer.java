@@ -1,0 +1,45 @@
+package dev.shardlog.writer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.Knocks;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Detour;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Network;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Passes on the appends of a client that does not reach their shards' owner. The network bounds what is queued for that one. */
+final class DetourServer {
+    /** The owner answers every entry within two seconds of its arrival. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final Network network;
+    private final Metadata metadata;
+    private final String self;
+
+    DetourServer(Network network, Metadata metadata, String self) {
+        this.network = network;
+        this.metadata = metadata;
+        this.self = self;
+    }
+
+    CompletableFuture<Append.Answers> pass(Detour detour, Consumer<Append.Answers> earlyParts) {
+        Member owner = metadata.state().members(Role.WRITER).stream()
+                .filter(writer -> writer.up() && writer.address().equals(detour.to()))
+                .findFirst()
+                .orElseThrow(() -> Failure.retryable("no running writer has the address " + detour.to()));
+        Append append = detour.append();
+        if (append != null) {
+            return network.call(owner.address(), append, TIMEOUT, earlyParts);
+        }
+        return owner.name().equals(self)
+                ? completedFuture(new Append.Answers(new long[0]))
+                : Knocks.at(network, owner.address(), TIMEOUT).thenApply(done -> new Append.Answers(new long[0]));
+    }
+}
