@@ -51,6 +51,8 @@ public record Timings(double scale) {
         ascending("an idle feed does not look like a lost one", feedPoll().multipliedBy(2), metadataSilence());
         ascending("an idle relay does not look like a lost one", relayPoll().multipliedBy(2), relaySilence());
         ascending("an idle shard does not look like a late one", relayRead(), relayLate());
+        ascending("an idle leader does not look like a lost one", leaderPoll().multipliedBy(2), leaderSilence());
+        ascending("one copy takes over before all invert", leaderSilence(), leaderLate(), followerLate());
     }
 
     // The metadata store and its failure detector.
@@ -266,6 +268,36 @@ public record Timings(double scale) {
     /** The age of that read at which it tells them to ask the writer themselves. */
     public Duration relayLate() {
         return millis(200);
+    }
+
+    /** The longest that a copy of a partition holds a peer's question for news of its segments. */
+    public Duration leaderPoll() {
+        return millis(100);
+    }
+
+    /** The silence after which a copy no longer follows that peer. */
+    public Duration leaderSilence() {
+        return millis(250);
+    }
+
+    /** How long past its turn a leader's text may wait to be searchable, before the leader lets another copy take over. */
+    public Duration leaderLate() {
+        return millis(450);
+    }
+
+    /** The same for a follower, which then inverts the text itself. */
+    public Duration followerLate() {
+        return millis(600);
+    }
+
+    /** How long a copy waits for one piece of a peer's files. */
+    public Duration segmentPiece() {
+        return millis(2000);
+    }
+
+    /** How long a new copy waits for a peer to write a checkpoint. */
+    public Duration checkpointLoan() {
+        return millis(10_000);
     }
 
     // Producers.

@@ -41,7 +41,13 @@ final class Applier {
      * @param installing whether another round would install more
      * @param installed whether this one has finished with a segment
      */
-    record Standing(long[] searchable, long unfrozenBytes, boolean full, boolean installing, boolean installed) {}
+    record Standing(
+            long[] searchable,
+            long pendingBytes,
+            long unfrozenBytes,
+            boolean full,
+            boolean installing,
+            boolean installed) {}
 
     /**
      * @param waiting whether some shard waits for the metadata
@@ -67,6 +73,7 @@ final class Applier {
 
     private String lastFailure = "";
     private boolean waiting;
+    private long mostPendingBytes = Long.MAX_VALUE;
 
     /** Whether a change of the store has failed half way. A checkpoint of that would apply some writes twice. */
     private boolean torn;
@@ -111,7 +118,7 @@ final class Applier {
         List<Integer> unreadable = new ArrayList<>();
         int failed = 0;
         for (Work work : works) {
-            if (store.isFull()) {
+            if (isFull()) {
                 break;
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
@@ -131,6 +138,16 @@ final class Applier {
                 positions.clone(), standing, waiting, effects.proposal(), unreadable, runs, failed, lastFailure);
     }
 
+    /** Has the next rounds stop at so much pending text, though the store has room for more. */
+    Applier limitPending(long bytes) {
+        mostPendingBytes = bytes;
+        return this;
+    }
+
+    private boolean isFull() {
+        return store.isFull() || store.pendingBytes() >= mostPendingBytes;
+    }
+
     private Standing show(int slices) throws IOException {
         int before = store.installing();
         for (int slice = 0; slice < slices && store.installSome(); slice++) {
@@ -138,7 +155,13 @@ final class Applier {
         }
         store.publish(positions);
         int left = store.installing();
-        return new Standing(store.searchable(), store.unfrozenBytes(), store.isFull(), left > 0, left < before);
+        return new Standing(
+                store.searchable(),
+                store.pendingBytes(),
+                store.unfrozenBytes(),
+                store.isFull(),
+                left > 0,
+                left < before);
     }
 
     /** Takes over the reference to a segment, which the next rounds install. */
@@ -161,7 +184,7 @@ final class Applier {
             if (record.position() < positions[slot]) {
                 continue;
             }
-            if (record.position() >= work.stopAt() || store.isFull()) {
+            if (record.position() >= work.stopAt() || isFull()) {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");

@@ -64,15 +64,16 @@ final class Feeds {
                 });
     }
 
-    /** What can be applied. Shards take turns to go first, in case memory runs out before the last. */
-    List<Applier.Work> work(long[] applied) {
+    /** What can be applied, below {@code until} if that is given. Shards take turns to go first, in case memory runs out before the last. */
+    List<Applier.Work> work(long[] applied, long @Nullable [] until) {
         List<Applier.Work> works = new ArrayList<>();
         firstSlot = (firstSlot + 1) % feeds.size();
         for (int i = 0; i < feeds.size(); i++) {
             int slot = (firstSlot + i) % feeds.size();
             Feed feed = feeds.get(slot);
-            if (feed.slice != null && applied[slot] < feed.stopAt) {
-                works.add(new Applier.Work(slot, feed.slice, feed.stopAt));
+            long stopAt = until == null ? feed.stopAt : Math.min(feed.stopAt, until[slot]);
+            if (feed.slice != null && applied[slot] < stopAt) {
+                works.add(new Applier.Work(slot, feed.slice, stopAt));
             }
         }
         return works;

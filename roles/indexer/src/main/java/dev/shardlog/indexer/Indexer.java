@@ -6,6 +6,7 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.indexer.segments.SegmentExchange;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,8 +78,10 @@ public final class Indexer {
                 new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
+                new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes()),
                 loop.worker("chores"),
                 loop.worker("wide-merges"),
+                new LongAdder(),
                 rejected);
         this.presence = presence;
         this.hosted = new HostedPartitions(around);
@@ -127,10 +131,12 @@ public final class Indexer {
         if (!state.isCreated()) {
             return;
         }
+        around.exchange().setWarm(warm);
         List<HostedPartition> holdings = hosted.tick(state);
         List<HostedPartition> asked = holdings.stream().filter(hosted::isAsked).toList();
         behind = asked.stream().anyMatch(HostedPartition::isBehind);
-        Map<String, Long> figures = new TreeMap<>();
+        Map<String, Long> figures = new TreeMap<>(around.exchange().figures());
+        figures.putAll(around.log().figures());
         figures.put("partitions", (long) holdings.size());
         figures.put(
                 "lag_millis",
@@ -141,6 +147,7 @@ public final class Indexer {
         figures.put(
                 RejectionMessages.FIGURE,
                 asked.stream().mapToLong(holding -> holding.rejections(state)).sum());
+        figures.put("snapshot_bytes_uploaded", around.uploadedBytes().sum());
         figures.put("segment_fields", around.fields().fieldsInSegments());
         // A replica that lags is not ready, but still answers when no other can.
         figures.put("serving", asked.stream().allMatch(HostedPartition::isServing) ? 1L : 0L);

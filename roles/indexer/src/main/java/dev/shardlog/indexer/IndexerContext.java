@@ -4,8 +4,10 @@ import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.index.files.PageCache;
+import dev.shardlog.indexer.segments.SegmentExchange;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 
 /**
@@ -13,6 +15,7 @@ import org.slf4j.Logger;
  *
  * @param chores the lane for slow work that nothing urgent waits for: packing snapshots, hashing shards and scrubbing
  * @param wideMerges the lane on which merges of very many fields take turns, since the heap has room for one
+ * @param uploadedBytes counts what this process has sent to the bucket for snapshots
  * @param rejected hears of writes that could not be applied
  */
 record IndexerContext(
@@ -26,6 +29,8 @@ record IndexerContext(
         FieldMemory fields,
         IndexerTuning tuning,
         Mappings mappings,
+        SegmentExchange exchange,
         Worker chores,
         Worker wideMerges,
+        LongAdder uploadedBytes,
         Logger rejected) {}

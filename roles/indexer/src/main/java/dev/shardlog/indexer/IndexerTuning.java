@@ -38,10 +38,15 @@ public record IndexerTuning(
         return (long) ((double) changedBytes * share / bufferBytes);
     }
 
+    /** The size of the pieces in which files go from one copy to another. */
+    int pieceBytes() {
+        return Math.max(4 << 10, packBytes / 16);
+    }
+
     /** @param aimBytes the size that the collector tries to keep the heap under */
     public static IndexerTuning forMachine(long heapBytes, long aimBytes, int cores) {
         return new IndexerTuning(
-                Duration.ofMillis(600),
+                Duration.ofMillis(250),
                 Math.min(heapBytes / 12, 256 << 20),
                 aimBytes / 4,
                 Math.clamp(cores / 2, 2, 16),

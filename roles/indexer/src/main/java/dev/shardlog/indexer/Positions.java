@@ -1,10 +1,10 @@
 package dev.shardlog.indexer;
 
 /** Compares positions of a partition's shards, slot by slot. */
-final class Positions {
+public final class Positions {
     private Positions() {}
 
-    static boolean reach(long[] positions, long[] floors) {
+    public static boolean reach(long[] positions, long[] floors) {
         for (int slot = 0; slot < positions.length; slot++) {
             if (positions[slot] < floors[slot]) {
                 return false;

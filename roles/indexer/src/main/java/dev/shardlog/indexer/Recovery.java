@@ -10,6 +10,7 @@ import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.indexer.segments.Borrowing;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -25,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
@@ -34,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens a partition once, from the first source that is sound: the local files, the snapshot, the snapshot with which a peer
+ * Opens a partition once, from the first source that is sound: the local files, those of a peer in this zone, the snapshot, the snapshot with which a peer
  * replaces a bad one, or the log if that still starts at 0. Its owner repeats {@link #attempt} until one succeeds.
  */
 final class Recovery {
@@ -70,6 +72,7 @@ final class Recovery {
     private final SplittableRandom seeds;
 
     private int localAttempts;
+    private long borrowedNs;
     private @Nullable Miss miss;
 
     /** @param tryLocal false if the local files are known to be older than the log */
@@ -170,6 +173,42 @@ final class Recovery {
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {
+        return fromPeer(state)
+                .thenCompose(
+                        borrowed -> borrowed.isPresent() ? completedFuture(borrowed.get()) : fromBucketOrLog(state));
+    }
+
+    /** Empty if no copy in this zone can lend a checkpoint. They are not asked again at once, since the bucket needs its turn. */
+    private CompletableFuture<Optional<Opened>> fromPeer(ClusterState state) {
+        Snapshot snapshot = Snapshot.of(state, partition);
+        List<Member> lenders = Borrowing.lenders(state, partition.id(), around.name());
+        if (snapshot == null || lenders.isEmpty() || (miss != null && !loop.hasElapsed(borrowedNs, DOWNLOAD_AGAIN))) {
+            return completedFuture(Optional.empty());
+        }
+        progress.accept("copying the files of a peer");
+        Predicate<String> settled =
+                lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage());
+        return onFiles(this::folder)
+                .thenCompose(files -> new Borrowing(around.exchange(), partition.id(), files, this::onFiles, settled)
+                        .from(lenders)
+                        // The sync brings the type of every field that those newer files can hold.
+                        .thenCompose(copied -> !copied
+                                ? completedFuture(Optional.<Opened>empty())
+                                : around.metadata()
+                                        .sync()
+                                        .thenCompose(now ->
+                                                onFiles(() -> Optional.of(open(verified(files, now), now, null))))))
+                .exceptionally(error -> {
+                    LOG.warn(
+                            "partition {} cannot use a peer's files: {}",
+                            partition.id(),
+                            Failure.of(error).getMessage());
+                    return Optional.empty();
+                })
+                .whenComplete((opened, error) -> borrowedNs = loop.nowNs());
+    }
+
+    private CompletableFuture<Opened> fromBucketOrLog(ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
         if (snapshot == null) {
             // With no snapshot, no indexer has let cleanup pass position 0.

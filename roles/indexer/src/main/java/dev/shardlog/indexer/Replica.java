@@ -6,6 +6,9 @@ import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.indexer.segments.Duties;
+import dev.shardlog.indexer.segments.Indexing;
+import dev.shardlog.indexer.segments.LocalCopy;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -28,7 +31,7 @@ import java.util.stream.Stream;
  * An open copy of one partition. Applying has a lane of its own, so a get never waits for a segment. For each shard, neither
  * {@code committed} nor {@code searchable} is past {@code applied}.
  */
-final class Replica {
+final class Replica implements LocalCopy {
     private static final Duration MAPPING_RETRY = Duration.ofMillis(20);
     private static final int MAX_QUEUED_GETS = 4096;
 
@@ -55,7 +58,10 @@ final class Replica {
     private final RecentOutcomes outcomes;
     private final RejectionReader rejections;
     private final Trigger applySoon;
-    private final long[] demanded;
+    private final Indexing indexing;
+    private final long bufferBytes;
+    private Duties duties;
+    private long pendingBytes;
     private long[] applied;
     private long[] searchable;
     private long[] committed;
@@ -89,7 +95,8 @@ final class Replica {
         this.applied = store.positions();
         this.searchable = store.searchable();
         this.committed = applied;
-        this.demanded = searchable.clone();
+        this.bufferBytes = bufferBytes;
+        this.duties = new Duties(false, false, false, 1, applied);
         this.waiters = new Waiters(loop, around.name());
         this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
         this.lag = new Lag(loop, around.log(), partition.shards());
@@ -103,6 +110,7 @@ final class Replica {
                 bufferBytes,
                 applySoon::request,
                 gone -> end(gone.getMessage(), true));
+        this.indexing = new Indexing(around.exchange(), this, around.tuning().refreshPeriod());
         for (int slot = 0; slot < applied.length; slot++) {
             feeds.read(slot, applied[slot]);
         }
@@ -119,7 +127,7 @@ final class Replica {
         if (closed || applying) {
             return;
         }
-        List<Applier.Work> works = full ? List.of() : feeds.work(applied);
+        List<Applier.Work> works = full ? List.of() : feeds.work(applied, isFull() ? duties.reach() : null);
         if (works.isEmpty() && !installing) {
             return;
         }
@@ -127,22 +135,25 @@ final class Replica {
         applying = true;
         ClusterState state = around.metadata().state();
         boolean proposes = !extendingMapping;
-        step(lanes.apply(), () -> applier.apply(state, works, proposes), progress -> {
+        long mostPending = isFull() ? Long.MAX_VALUE : mostPendingBytes();
+        step(lanes.apply(), () -> applier.limitPending(mostPending).apply(state, works, proposes), progress -> {
             applying = false;
             boolean moved = !Arrays.equals(applied, progress.positions());
             applied = progress.positions();
             Applier.Standing standing = progress.standing();
             searchable = standing.searchable();
             full = standing.full();
+            pendingBytes = standing.pendingBytes();
             installing |= standing.installing();
             noteFailures(progress);
             outcomes.add(progress.outcomes());
             feeds.advance(works, progress);
             waiters.check(false);
-            jobs.update(standing, isAwaited());
             if (standing.installed()) {
                 lag.update(searchable);
             }
+            indexing.update();
+            jobs.update(standing);
             if (progress.proposal() != null) {
                 extendMapping(progress.proposal());
             }
@@ -179,18 +190,63 @@ final class Replica {
                 failure -> loop.schedule(MAPPING_RETRY, resume));
     }
 
-    /** Whether a search waits for nothing but pending documents. */
-    private boolean isAwaited() {
-        return !Positions.reach(searchable, demanded) && Positions.reach(applied, demanded);
+    /** Takes over the reference to a segment of this copy's own, and goes on once the store has it. */
+    void built(StoredSegment segment, boolean inverted, Runnable then) {
+        loop.when(
+                indexing.install(segment, inverted), queued -> then.run(), failure -> end(failure.getMessage(), false));
     }
 
-    /** Takes over the reference to a segment, and goes on once the store has it. */
-    void install(StoredSegment segment, Runnable then) {
-        onApplyLane(() -> applier.install(segment), queued -> {
+    @Override
+    public CompletableFuture<Done> install(StoredSegment segment) {
+        return run(lanes.apply(), () -> applier.install(segment)).thenApply(queued -> {
             installing = true;
             applySoon.request();
-            then.run();
+            return queued;
         });
+    }
+
+    @Override
+    public void assign(Duties next) {
+        boolean wasFull = isFull();
+        duties = next;
+        jobs.assign(next);
+        if (wasFull && (!isFull() || !Positions.reach(applied, next.reach()))) {
+            applySoon.request();
+        }
+    }
+
+    @Override
+    public boolean isFull() {
+        return full || pendingBytes >= mostPendingBytes();
+    }
+
+    private long mostPendingBytes() {
+        return (long) (duties.buffers() * bufferBytes);
+    }
+
+    @Override
+    public boolean isCramped() {
+        return around.fields().isShort();
+    }
+
+    @Override
+    public boolean hasCaughtUp() {
+        return lag.hasCaughtUp();
+    }
+
+    @Override
+    public boolean isBehind() {
+        return lag.isBehind() || lag.isLagging();
+    }
+
+    @Override
+    public Partition partition() {
+        return partition;
+    }
+
+    @Override
+    public long[] applied() {
+        return applied;
     }
 
     boolean lacksMemory() {
@@ -247,10 +303,7 @@ final class Replica {
 
     /** Completes once searches reflect every write below these positions. */
     CompletableFuture<Done> awaitSearchable(long[] floors) {
-        if (!Positions.reach(demanded, floors)) {
-            Arrays.setAll(demanded, slot -> Math.max(demanded[slot], floors[slot]));
-            jobs.awaited(isAwaited());
-        }
+        indexing.hurry(floors);
         return waiters.until(() -> Positions.reach(searchable, floors));
     }
 
@@ -282,7 +335,8 @@ final class Replica {
         });
     }
 
-    CompletableFuture<IndexStore.Pin> pin() {
+    @Override
+    public CompletableFuture<IndexStore.Pin> pin() {
         return run(lanes.apply(), () -> applier.capture())
                 .thenCompose(captured -> run(lanes.index(), captured))
                 .thenApply(pin -> {
@@ -291,11 +345,13 @@ final class Replica {
                 });
     }
 
-    void unpin(IndexStore.Pin pin) {
+    @Override
+    public void unpin(IndexStore.Pin pin) {
         loop.detach(run(lanes.index(), done(() -> store.unpin(pin))));
     }
 
-    IndexStore store() {
+    @Override
+    public IndexStore store() {
         return store;
     }
 
@@ -303,7 +359,8 @@ final class Replica {
         return lag;
     }
 
-    long[] searchable() {
+    @Override
+    public long[] searchable() {
         return searchable;
     }
 
@@ -318,6 +375,7 @@ final class Replica {
     /** Completes when nothing uses the folder any more. */
     CompletableFuture<Done> close() {
         closed = true;
+        indexing.close();
         jobs.close();
         feeds.close();
         waiters.check(true);
@@ -330,6 +388,7 @@ final class Replica {
                         .flatMap(List::stream)
                         .map(lane -> lane.run(() -> Done.DONE))
                         .toList()))
+                .thenCompose(idle -> around.exchange().drained())
                 .thenApply(idle -> Done.DONE);
     }
 
@@ -359,7 +418,8 @@ final class Replica {
                 failure -> end(failure.getMessage(), false));
     }
 
-    <T> CompletableFuture<T> run(Worker lane, Callable<T> task) {
+    @Override
+    public <T> CompletableFuture<T> run(Worker lane, Callable<T> task) {
         return FileGuard.run(lane, List.of(guard), task);
     }
 

@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.SegmentJob;
+import dev.shardlog.indexer.segments.Duties;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Trigger;
 import dev.shardlog.runtime.Worker;
@@ -46,6 +47,8 @@ final class SegmentJobs {
     /** @param more whether documents were left for the next */
     private record Refresh(List<SegmentJob> jobs, long fields, boolean more) {}
 
+    private record Due(SegmentJob job, boolean inverts) {}
+
     private final IndexerContext around;
     private final Replica replica;
     private final IndexStore store;
@@ -58,6 +61,8 @@ final class SegmentJobs {
     private long unfrozenBytes;
     private int building;
     private boolean refreshing;
+    private boolean inverts;
+    private boolean merges;
     private boolean due;
     private boolean awaited;
     private boolean planning;
@@ -78,29 +83,31 @@ final class SegmentJobs {
         });
     }
 
-    /**
-     * Hears how the store stands after a round of applying.
-     *
-     * @param searchWaits whether a search waits for pending documents
-     */
-    void update(Applier.Standing standing, boolean searchWaits) {
+    /** Hears how the store stands after a round of applying. */
+    void update(Applier.Standing standing) {
         unfrozenBytes = standing.unfrozenBytes();
         if (unfrozenBytes > 0) {
             refreshSoon.request();
         }
-        awaited(searchWaits);
+        refresh();
         if (standing.installed()) {
             planMerges();
         }
     }
 
-    void awaited(boolean searchWaits) {
-        awaited = searchWaits;
+    void assign(Duties duties) {
+        inverts = duties.inverts();
+        merges = duties.merges();
+        awaited = duties.hurries();
         refresh();
     }
 
     private void refresh() {
-        if (closed || refreshing || unfrozenBytes == 0 || !(due || awaited || unfrozenBytes >= bufferBytes / 2)) {
+        if (closed
+                || !inverts
+                || refreshing
+                || unfrozenBytes == 0
+                || !(due || awaited || unfrozenBytes >= bufferBytes / 2)) {
             return;
         }
         refreshing = true;
@@ -143,7 +150,7 @@ final class SegmentJobs {
         }
         building = refresh.jobs().size();
         for (int i = 0; i < refresh.jobs().size(); i++) {
-            run(refresh.jobs().get(i), lanes.refresh().get(i), () -> {
+            run(refresh.jobs().get(i), lanes.refresh().get(i), true, () -> {
                 if (--building == 0) {
                     fields.release();
                     endRefresh();
@@ -165,32 +172,38 @@ final class SegmentJobs {
         planning = true;
         int most = idleMergeLanes.size();
         boolean shortOfMemory = around.fields().isShort();
-        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory)), jobs -> {
+        boolean all = merges;
+        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory, all)), jobs -> {
             planning = false;
-            for (SegmentJob job : jobs) {
+            for (Due next : jobs) {
                 Worker lane = idleMergeLanes.pop();
-                run(job, job.fields() > WIDE_FIELDS ? around.wideMerges() : lane, () -> idleMergeLanes.push(lane));
+                run(
+                        next.job(),
+                        next.job().fields() > WIDE_FIELDS ? around.wideMerges() : lane,
+                        next.inverts(),
+                        () -> idleMergeLanes.push(lane));
             }
         });
     }
 
-    /** On the apply lane. */
-    private List<SegmentJob> dueMerges(int most, boolean shortOfMemory) throws IOException {
-        List<SegmentJob> jobs = new ArrayList<>();
+    /** On the apply lane. Unless it is to do {@code all}, the copy does only what its memory cannot wait for. */
+    private List<Due> dueMerges(int most, boolean shortOfMemory, boolean all) throws IOException {
+        List<Due> jobs = new ArrayList<>();
         while (jobs.size() < most) {
             SegmentJob job = shortOfMemory ? store.nextCompaction() : null;
-            job = job != null ? job : store.nextMerge();
-            job = job != null ? job : store.nextRelief();
+            job = job == null && all ? store.nextMerge() : job;
+            boolean relieves = job == null && (all || store.isOverdueForRelief());
+            job = relieves ? store.nextRelief() : job;
             if (job == null) {
                 break;
             }
-            jobs.add(job);
+            jobs.add(new Due(job, relieves));
         }
         return jobs;
     }
 
-    private void run(SegmentJob job, Worker lane, Runnable then) {
-        replica.step(lane, job.build()::get, segment -> replica.install(segment, then));
+    private void run(SegmentJob job, Worker lane, boolean inverting, Runnable then) {
+        replica.step(lane, job.build()::get, segment -> replica.built(segment, inverting, then));
     }
 
     /** Whether a refresh has long found no room for its fields. */

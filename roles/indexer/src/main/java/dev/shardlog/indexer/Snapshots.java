@@ -89,7 +89,7 @@ final class Snapshots {
         // A split or a join of partitions waits for the first snapshots of the new ones.
         urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
                 || (current == null && state.layout().isBuilding(partition.id()));
-        boolean useful = isDamaged() || urgent || !Arrays.equals(replica.searchable(), covered);
+        boolean useful = isDamaged() || urgent || !Arrays.equals(replica.applied(), covered);
         if (useful) {
             if (loop.hasElapsed(usefulNs, PAUSE)) {
                 shareOfPeriod = loop.random().nextDouble();
@@ -98,7 +98,7 @@ final class Snapshots {
         }
         if (Lineage.of(replica.store(), current) == Lineage.FOLLOWS
                 || !useful
-                || !Positions.reach(replica.searchable(), covered)) {
+                || !Positions.reach(replica.applied(), covered)) {
             waitingSinceNs = loop.nowNs();
         } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
@@ -134,7 +134,7 @@ final class Snapshots {
     private void commitIfDue(Replica replica, Duration period) {
         if (!committing
                 && loop.hasElapsed(committedNs, period)
-                && !Arrays.equals(replica.committed(), replica.searchable())) {
+                && !Arrays.equals(replica.committed(), replica.applied())) {
             committing = true;
             committedNs = loop.nowNs();
             loop.detach(replica.commit().whenComplete((positions, error) -> committing = false));

@@ -132,10 +132,9 @@ final class Upload {
 
     private CompletableFuture<Done> put(String key, byte[] contents) {
         AtomicInteger attempts = new AtomicInteger();
-        return around.loop()
-                .retry(
-                        RETRY_PAUSE,
-                        () -> attempts.incrementAndGet() < ATTEMPTS_PER_OBJECT,
-                        () -> around.bucket().put(key, contents));
+        return around.loop().retry(RETRY_PAUSE, () -> attempts.incrementAndGet() < ATTEMPTS_PER_OBJECT, () -> {
+            around.uploadedBytes().add(contents.length);
+            return around.bucket().put(key, contents);
+        });
     }
 }

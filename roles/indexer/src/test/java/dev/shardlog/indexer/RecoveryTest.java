@@ -30,7 +30,7 @@ class RecoveryTest {
 
     /** Its snapshot is of two uploads, the later of which reuses the earlier one's objects. */
     private static Rig filled(int indexers) {
-        Rig rig = new Rig(1, 1, indexers).startAll();
+        Rig rig = new Rig(1, 1, indexers).apart().startAll();
         rig.create("shop", Model.PROPERTIES);
         for (int upload = 0; upload < 2; upload++) {
             add(rig, 100);

@@ -35,6 +35,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -69,6 +70,12 @@ final class Rig {
     boolean keepsWholeLog;
     long unreadablePosition = -1;
 
+    /** By indexer, how the names of its lanes start whose every task takes over a second. */
+    final Map<String, String> slowLanes = new TreeMap<>();
+
+    /** Sees each answer that an indexer gets, with its sender's name, and may damage it. */
+    BiConsumer<String, Object> tamper = (from, answer) -> {};
+
     /** Every indexer is in one zone, unless this names another before it starts. */
     final Map<String, String> zones = new TreeMap<>();
 
@@ -97,6 +104,12 @@ final class Rig {
                 return Done.now();
             }
         });
+    }
+
+    /** Gives each indexer a zone of its own, so that it builds its own segments and cannot start from a peer's. */
+    Rig apart() {
+        state.settings().expected(Role.INDEXER).forEach(name -> zones.put(name, name));
+        return this;
     }
 
     Rig startAll() {
@@ -149,8 +162,8 @@ final class Rig {
             }
         };
         Indexer indexer = new Indexer(
-                node,
-                node.network(),
+                new Faulty(this, node),
+                new Faulty(this, node),
                 new FakeMetadata(this, node),
                 presence,
                 logOf(node),

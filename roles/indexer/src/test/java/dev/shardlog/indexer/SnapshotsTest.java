@@ -25,7 +25,7 @@ class SnapshotsTest {
     private static final List<String> BOTH = List.of("indexer-1", "indexer-2");
 
     private static Rig started(long seed, int shards) {
-        Rig rig = new Rig(seed, shards, 2).startAll();
+        Rig rig = new Rig(seed, shards, 2).apart().startAll();
         rig.create("shop", Model.PROPERTIES);
         return rig;
     }

@@ -338,6 +338,11 @@ public final class IndexStore {
         return planner.merge(inputs, acquire(), byShard(searchable));
     }
 
+    /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */
+    public boolean isOverdueForRelief() {
+        return shown.changedBytes() >= options.changedBytes() * 0.96;
+    }
+
     /** Indexes changed documents again. Null unless their rows have nearly used up their memory. */
     public @Nullable SegmentJob nextRelief() throws IOException {
         return shown.changedBytes() < options.changedBytes() * 0.9
@@ -402,6 +407,13 @@ public final class IndexStore {
     /** Those of the last {@link #publish}. The caller releases each. Any thread may call. */
     public List<StoredSegment> segments() {
         return segments.stream().filter(StoredSegment::tryRetain).toList();
+    }
+
+    /** The bytes of those segments, by id. Any thread may call. */
+    public Map<String, Long> segmentSizes() {
+        Map<String, Long> sizes = new TreeMap<>();
+        segments.forEach(segment -> sizes.put(segment.id(), segment.bytes()));
+        return sizes;
     }
 
     /** With each segment's counted apart. Any thread may call. */

@@ -1,0 +1,130 @@
+package dev.shardlog.indexer.segments;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.indexer.segments.SegmentMessages.Loan;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a folder hold a new checkpoint of another copy in this zone. Unlike a snapshot, that is seconds old, and has the segments
+ * that the zone's leader has, so the new copy inverts little and transfers nothing twice.
+ */
+public final class Borrowing {
+    private static final Logger LOG = LoggerFactory.getLogger(Borrowing.class);
+
+    /** After a round that took longer, another brings what has changed meanwhile, which is quicker than inverting it. */
+    private static final Duration SHORT_ROUND = Duration.ofSeconds(3);
+
+    private static final int MOST_ROUNDS = 4;
+
+    private final SegmentExchange node;
+    private final int partition;
+    private final CheckedFolder folder;
+    private final Worker lane;
+    private final Predicate<String> lineages;
+
+    /** @param lineages those that the new copy may have */
+    public Borrowing(
+            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages) {
+        this.node = node;
+        this.partition = partition;
+        this.folder = folder;
+        this.lane = lane;
+        this.lineages = lineages;
+    }
+
+    /** The other copies in this zone that are up. The leader comes last, since it has the most to do. */
+    public static List<Member> lenders(ClusterState state, int partition, String name) {
+        return Leaders.rank(state, state.zoneOf(name)).getOrDefault(partition, List.of()).reversed().stream()
+                .filter(copy -> copy.up() && !copy.name().equals(name))
+                .toList();
+    }
+
+    /** Tries them in turn, and says whether one succeeded. Sound files that are in the folder already are not copied again. */
+    public CompletableFuture<Boolean> from(List<Member> lenders) {
+        if (lenders.isEmpty()) {
+            return completedFuture(false);
+        }
+        Member lender = lenders.getFirst();
+        return lane.run(this::soundFiles)
+                .thenCompose(held -> round(lender, held, 1))
+                .thenApply(done -> true)
+                .exceptionallyCompose(error -> {
+                    LOG.debug(
+                            "{} lends no checkpoint: {}",
+                            lender.name(),
+                            Failure.of(error).getMessage());
+                    return from(lenders.subList(1, lenders.size()));
+                });
+    }
+
+    private CompletableFuture<Done> round(Member lender, List<IndexFiles.Identity> held, int number) {
+        long beganNs = node.loop.nowNs();
+        return node.network
+                .call(
+                        lender.address(),
+                        new SegmentMessages.Borrow(partition, held),
+                        node.loop.timings().checkpointLoan())
+                .thenCompose(loan -> {
+                    if (!lineages.test(loan.lineage())) {
+                        throw new Failure(Failure.Kind.CONFLICT, "its files are of another lineage");
+                    }
+                    return lane.run(() -> keepOnly(held, loan))
+                            .thenCompose(kept -> copy(lender, loan))
+                            .thenCompose(copied -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
+                                    ? round(lender, loan.files(), number + 1)
+                                    : lane.run(() -> store(loan)));
+                });
+    }
+
+    private CompletableFuture<Done> copy(Member lender, Loan loan) {
+        SegmentMessages.Offer all = new SegmentMessages.Offer(loan.id(), loan.bytes(), false, false);
+        return new Transfer(node, partition, folder, lane, all, "")
+                .run(lender::address)
+                .whenComplete((done, error) -> node.counts.takenBytes += error == null ? loan.bytes() : 0);
+    }
+
+    private List<IndexFiles.Identity> soundFiles() throws IOException {
+        List<IndexFiles.Identity> sound = new ArrayList<>();
+        for (String name : folder.listAll()) {
+            try {
+                sound.add(new IndexFiles.Identity(name, folder.fileLength(name), folder.verify(name)));
+            } catch (IOException damaged) {
+                folder.deleteFile(name);
+            }
+        }
+        return sound;
+    }
+
+    private Done keepOnly(List<IndexFiles.Identity> held, Loan loan) throws IOException {
+        Set<IndexFiles.Identity> wanted = Set.copyOf(loan.files());
+        IndexFiles.keepOnly(
+                folder,
+                held.stream()
+                        .filter(wanted::contains)
+                        .map(IndexFiles.Identity::name)
+                        .collect(Collectors.toSet()));
+        return Done.DONE;
+    }
+
+    private Done store(Loan loan) throws IOException {
+        folder.sync(loan.files().stream().map(IndexFiles.Identity::name).toList());
+        return Done.DONE;
+    }
+}

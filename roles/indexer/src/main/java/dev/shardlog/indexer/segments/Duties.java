@@ -1,0 +1,12 @@
+package dev.shardlog.indexer.segments;
+
+/**
+ * What a copy is to do for itself.
+ *
+ * @param inverts whether to build segments of its pending text
+ * @param hurries whether a search waits for those, here or on a follower
+ * @param merges whether to merge
+ * @param buffers how many of its buffers it may fill with pending text, unless a segment that has arrived needs it to go further
+ * @param reach the positions that such a segment needs applied
+ */
+public record Duties(boolean inverts, boolean hurries, boolean merges, double buffers, long[] reach) {}

@@ -1,0 +1,258 @@
+package dev.shardlog.indexer.segments;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.indexer.Positions;
+import dev.shardlog.indexer.segments.Peers.Peer;
+import dev.shardlog.indexer.segments.SegmentMessages.Fitness;
+import dev.shardlog.indexer.segments.SegmentMessages.Status;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where one copy's segments come from.
+ *
+ * <pre>
+ * alone      it has not caught up yet, so a leader's segments are ahead of it. It inverts and merges for itself
+ * leading    no copy that it trusts is fitter, or as fit and of a better rank. It inverts and merges, and offers the results
+ * following  it takes the leader's segments, and inverts only the text that is late
+ * </pre>
+ *
+ * A leader whose own text is late calls itself slow for a while, so the next copy takes over, and it follows that one. When all are
+ * slow the machines are short of time, and more inverting would make that worse: the first leads, and the others are patient.
+ */
+public final class Indexing {
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration FIRST_REST = Duration.ofSeconds(4);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(64);
+    private static final int MOST_PARKED = 256;
+
+    /** A store holds two buffers of pending text. A follower needs room for all of its leader's, beside what it has read ahead. */
+    private static final double LEADERS_BUFFERS = 1.5;
+
+    /** A follower inverts this often in any case, for the few notes that differ from its leader's and so are in no segment of it. */
+    private static final Duration TIDY_PERIOD = Duration.ofSeconds(30);
+
+    private record Parked(SegmentMessages.Watch watch, CompletableFuture<Status> answer, Loop.Timer timer) {}
+
+    private final SegmentExchange node;
+    private final Loop loop;
+    private final LocalCopy copy;
+    private final int partition;
+    private final Duration period;
+    private final PendingAge pending;
+    private final Offers offers;
+    private final Loans loans;
+    private final Peers peers;
+    private final Intake intake;
+    private final List<Parked> parked = new ArrayList<>();
+    private final long[] demanded;
+    private @Nullable Peer leader;
+    private long chosenAwakeNs;
+    private Fitness fitness = Fitness.COLD;
+    private Duration rest = Duration.ZERO;
+    private long slowNs;
+    private long version;
+    private long roomyAwakeNs;
+    private long builtAwakeNs;
+    private boolean closed;
+
+    /** @param period the least time between two rounds of inverting, unless a search waits */
+    public Indexing(SegmentExchange node, LocalCopy copy, Duration period) {
+        this.node = node;
+        this.loop = node.loop;
+        this.copy = copy;
+        this.partition = copy.partition().id();
+        this.period = period;
+        this.pending = new PendingAge(loop);
+        this.offers = new Offers(node, copy, () -> announce(false));
+        this.loans = new Loans(node, copy);
+        this.peers =
+                new Peers(loop, node.network, node.name, partition, copy.store().lineage(), this::update);
+        this.intake = new Intake(node, copy, peers, offers, this::update);
+        this.demanded = new long[copy.partition().shards().size()];
+        this.chosenAwakeNs = loop.awakeNs();
+        this.roomyAwakeNs = chosenAwakeNs;
+        this.builtAwakeNs = chosenAwakeNs;
+        this.version = loop.random().nextLong(1, Long.MAX_VALUE / 2);
+        offers.list();
+        node.add(partition, this);
+        loop.execute(this::tick);
+    }
+
+    /** Call when the copy's positions have moved. */
+    public void update() {
+        if (closed) {
+            return;
+        }
+        Duration age = pending.of(copy.applied(), copy.searchable());
+        judge(age);
+        Peer chosen = copy.hasCaughtUp() && !copy.isCramped() ? peers.choose(fitness) : null;
+        if (chosen != leader) {
+            leader = chosen;
+            chosenAwakeNs = loop.awakeNs();
+            node.counts.leaderChanges++;
+            passOnDemand();
+        }
+        intake.follow(leader);
+        if (!copy.isFull()) {
+            roomyAwakeNs = loop.awakeNs();
+        }
+        copy.assign(leader == null ? leading() : following(leader, age));
+    }
+
+    private Duties leading() {
+        boolean awaited = !Positions.reach(copy.searchable(), demanded) && Positions.reach(copy.applied(), demanded);
+        return new Duties(true, awaited, true, peers.isEmpty() ? 2 : LEADERS_BUFFERS, copy.applied());
+    }
+
+    private Duties following(Peer followed, Duration age) {
+        Status status = followed.status;
+        Duration patience = period.plus(loop.timings().followerLate());
+        if (status != null && (status.fitness() != Fitness.FIT || intake.isInstalling())) {
+            patience = patience.plusMillis(status.pendingMillis()).multipliedBy(2);
+        }
+        boolean late = (age.compareTo(patience) > 0 || loop.hasBeenAwake(roomyAwakeNs, patience))
+                && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());
+        boolean tidies = loop.hasBeenAwake(Math.max(chosenAwakeNs, builtAwakeNs), TIDY_PERIOD);
+        return new Duties(late || tidies, false, intake.hasStrayed(), 2 - LEADERS_BUFFERS, intake.reach());
+    }
+
+    /**
+     * Installs a segment that this copy has built, and takes over the caller's reference.
+     *
+     * @param inverted whether it was made from text, and not from other segments
+     */
+    public CompletableFuture<Done> install(StoredSegment built, boolean inverted) {
+        if (inverted) {
+            builtAwakeNs = loop.awakeNs();
+            node.counts.inverted += built.documents();
+        } else {
+            node.counts.merged += built.documents();
+        }
+        return offers.install(built, inverted && !peers.isEmpty());
+    }
+
+    /** A search waits for the writes below these positions. */
+    public void hurry(long[] floors) {
+        if (!Positions.reach(demanded, floors)) {
+            for (int slot = 0; slot < demanded.length; slot++) {
+                demanded[slot] = Math.max(demanded[slot], floors[slot]);
+            }
+            passOnDemand();
+            update();
+        }
+    }
+
+    public void close() {
+        closed = true;
+        node.remove(partition, this);
+        peers.rank(List.of());
+        intake.close();
+        offers.close();
+        loans.close();
+        fitness = Fitness.COLD;
+        announce(true);
+    }
+
+    boolean leads() {
+        return leader == null && copy.hasCaughtUp();
+    }
+
+    CompletableFuture<Done> hurriedByPeer(long[] floors) {
+        if (floors.length == demanded.length) {
+            hurry(floors);
+        }
+        return Done.now();
+    }
+
+    CompletableFuture<SegmentMessages.Piece> read(SegmentMessages.Read read) {
+        return loans.has(read.id()) ? loans.read(read) : offers.read(read);
+    }
+
+    CompletableFuture<SegmentMessages.Loan> lend(SegmentMessages.Borrow borrow) {
+        if (!copy.hasCaughtUp() || copy.isBehind()) {
+            throw Failure.retryable(node.name + " is behind the log");
+        }
+        return loans.lend(borrow);
+    }
+
+    CompletableFuture<Status> watch(SegmentMessages.Watch watch) {
+        if (watch.seen() == 0 || (watch.offers() && watch.seen() != version) || parked.size() >= MOST_PARKED) {
+            return completedFuture(status(watch));
+        }
+        CompletableFuture<Status> answer = new CompletableFuture<>();
+        parked.removeIf(other -> other.answer().isDone());
+        parked.add(new Parked(
+                watch, answer, loop.schedule(loop.timings().leaderPoll(), () -> answer.complete(status(watch)))));
+        return answer;
+    }
+
+    private Status status(SegmentMessages.Watch watch) {
+        return new Status(
+                version,
+                fitness,
+                copy.store().lineage(),
+                pending.of(copy.applied(), copy.searchable()).toMillis(),
+                copy.applied(),
+                watch.offers() ? offers.all() : List.of());
+    }
+
+    private void announce(boolean toAll) {
+        version++;
+        for (Parked one : List.copyOf(parked)) {
+            if (toAll || one.watch().offers()) {
+                parked.remove(one);
+                one.timer().cancel();
+                one.answer().complete(status(one.watch()));
+            }
+        }
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        peers.rank(node.copiesOf(partition));
+        offers.expire();
+        loans.expire();
+        offers.list();
+        update();
+        loop.schedule(TICK, this::tick);
+    }
+
+    private void judge(Duration age) {
+        Duration limit = period.plus(loop.timings().leaderLate());
+        boolean late = leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
+        if (late) {
+            if (fitness == Fitness.FIT) {
+                boolean relapse = !rest.isZero() && !loop.hasElapsed(slowNs, LONGEST_REST.multipliedBy(2));
+                rest = !relapse ? FIRST_REST : rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
+            }
+            slowNs = loop.nowNs();
+        }
+        Fitness now = !copy.hasCaughtUp() || !node.isWarm()
+                ? Fitness.COLD
+                : copy.isBehind() || (!rest.isZero() && !loop.hasElapsed(slowNs, rest)) ? Fitness.SLOW : Fitness.FIT;
+        if (now != fitness) {
+            fitness = now;
+            announce(true);
+        }
+    }
+
+    private void passOnDemand() {
+        if (leader != null && !Positions.reach(copy.searchable(), demanded)) {
+            loop.detach(node.network.call(
+                    leader.member.address(),
+                    new SegmentMessages.Hurry(partition, demanded.clone()),
+                    loop.timings().leaderSilence()));
+        }
+    }
+}

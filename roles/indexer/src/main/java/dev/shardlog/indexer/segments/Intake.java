@@ -1,0 +1,233 @@
+package dev.shardlog.indexer.segments;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+
+import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.indexer.Positions;
+import dev.shardlog.indexer.segments.Peers.Peer;
+import dev.shardlog.indexer.segments.SegmentMessages.Offer;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the segments that the leader offers and this copy lacks. A segment is transferred, waits until this copy has
+ * applied the log as far as it was built, and is installed. Fresh, small and large segments each have their own turns.
+ */
+final class Intake {
+    private static final long SMALL_BYTES = 32 << 20;
+    private static final int SPARE_SEGMENTS = 32;
+    private static final int MOST_WAITING = 64;
+    private static final int MOST_REMEMBERED = 4096;
+
+    private enum Turn {
+        FRESH(3),
+        SMALL(1),
+        LARGE(1);
+
+        final int atOnce;
+
+        Turn(int atOnce) {
+            this.atOnce = atOnce;
+        }
+
+        static Turn of(Offer offer) {
+            return offer.fresh() ? FRESH : offer.bytes() <= SMALL_BYTES ? SMALL : LARGE;
+        }
+    }
+
+    /** @param positions how far to apply first. A document that is ahead of this copy would stay behind in its old segment */
+    private record Arrived(StoredSegment segment, Offer offer, long[] positions) {}
+
+    private final SegmentExchange node;
+    private final LocalCopy copy;
+    private final Peers peers;
+    private final Offers own;
+    private final Runnable onArrival;
+    private final Map<String, Turn> transfers = new HashMap<>();
+    private final List<Arrived> waiting = new ArrayList<>();
+
+    /** Segments that have been here. One that was dropped holds nothing that this copy lacks. */
+    private final SequencedSet<String> known = new LinkedHashSet<>();
+
+    private @Nullable Peer leader;
+    private SegmentMessages.@Nullable Status status;
+    private Map<String, Offer> offered = Map.of();
+    private int installingFresh;
+
+    Intake(SegmentExchange node, LocalCopy copy, Peers peers, Offers own, Runnable onArrival) {
+        this.node = node;
+        this.copy = copy;
+        this.peers = peers;
+        this.own = own;
+        this.onArrival = onArrival;
+    }
+
+    /** Call whenever the leader, its status or this copy's positions may have changed. With no leader, all is given up. */
+    void follow(@Nullable Peer peer) {
+        SegmentMessages.Status latest = peer == null ? null : peer.status;
+        leader = peer;
+        // A new leader's first status lists nothing, and what has come so far may well be on its list too.
+        if (!Objects.equals(latest, status)
+                && (latest == null || !latest.offers().isEmpty())) {
+            status = latest;
+            offered = new LinkedHashMap<>();
+            (latest == null ? List.<Offer>of() : latest.offers()).forEach(offer -> offered.put(offer.id(), offer));
+            startTransfers();
+        }
+        installArrived();
+    }
+
+    /** Whether pending text waits for this copy itself, and not for the leader. */
+    boolean isInstalling() {
+        return installingFresh > 0
+                || waiting.stream().anyMatch(arrived -> arrived.offer().fresh());
+    }
+
+    /** How far the oldest fresh segment that waits needs the log applied. */
+    long[] reach() {
+        return waiting.stream()
+                .filter(arrived -> arrived.offer().fresh())
+                .map(Arrived::positions)
+                .min(Arrays::compare)
+                .orElse(copy.applied());
+    }
+
+    /** Whether this copy has far more segments than the leader, or far more bytes of them with nothing left to take. */
+    boolean hasStrayed() {
+        LongSummaryStatistics leaders = offered.values().stream()
+                .filter(offer -> !offer.merged())
+                .mapToLong(Offer::bytes)
+                .summaryStatistics();
+        return own.sizes().size() > leaders.getCount() + SPARE_SEGMENTS
+                || (transfers.isEmpty()
+                        && waiting.isEmpty()
+                        && own.sizes().stream().mapToLong(Long::longValue).sum() > 2 * leaders.getSum() + SMALL_BYTES);
+    }
+
+    private void startTransfers() {
+        List<Offer> lacking = new ArrayList<>();
+        for (Offer offer : offered.values()) {
+            if (own.holds(offer.id())) {
+                remember(offer.id());
+            } else if (!known.contains(offer.id())) {
+                lacking.add(offer);
+            }
+        }
+        lacking.sort(comparingLong(offer -> offer.fresh() ? 0 : offer.bytes()));
+        for (Offer offer : lacking) {
+            Turn turn = Turn.of(offer);
+            if (leader != null
+                    && !transfers.containsKey(offer.id())
+                    && waiting.size() < MOST_WAITING
+                    && transfers.values().stream().filter(turn::equals).count() < turn.atOnce) {
+                transfer(offer, turn);
+            }
+        }
+    }
+
+    private void transfer(Offer offer, Turn turn) {
+        String id = offer.id();
+        Peer first = leader;
+        long[] leadersApplied = requireNonNull(status).applied();
+        transfers.put(id, turn);
+        Worker lane = new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                return copy.run(node.lane(offer.fresh()), () -> {
+                    // The folder may belong to the next opening by now.
+                    if (copy.store().isDown()) {
+                        throw Failure.retryable("the partition is closed");
+                    }
+                    return task.call();
+                });
+            }
+        };
+        Transfer transfer =
+                new Transfer(node, copy.partition().id(), copy.store().folder(), lane, offer, id + ".");
+        node.loop.when(
+                transfer.run(() -> leader != null && offered.containsKey(id) ? leader.member.address() : null)
+                        .exceptionallyCompose(error -> transfer.deleteAll().thenApply(deleted -> {
+                            throw Failure.of(error);
+                        }))
+                        .thenCompose(checked -> lane.run(() -> copy.store().openSegment(id))),
+                segment -> {
+                    transfers.remove(id);
+                    remember(id);
+                    node.counts.takenBytes += offer.bytes();
+                    waiting.add(new Arrived(segment, offer, offer.fresh() ? positionsOf(segment) : leadersApplied));
+                    startTransfers();
+                    onArrival.run();
+                },
+                failure -> {
+                    if (failure.kind() == Failure.Kind.CONFLICT) {
+                        remember(id);
+                    } else if (failure.kind() == Failure.Kind.UNKNOWN && first != null) {
+                        node.counts.failedTransfers++;
+                        peers.suspect(first, failure.getMessage());
+                    }
+                    // The next status tells whether it is worth another try.
+                    transfers.remove(id);
+                });
+    }
+
+    private long[] positionsOf(StoredSegment segment) {
+        return copy.partition().shards().stream()
+                .mapToLong(shard -> segment.positions().getOrDefault(shard, 0L))
+                .toArray();
+    }
+
+    private void installArrived() {
+        for (Arrived arrived : List.copyOf(waiting)) {
+            if (isOutdated(arrived)) {
+                waiting.remove(arrived);
+                own.release(arrived.segment());
+            } else if (Positions.reach(copy.applied(), arrived.positions())) {
+                waiting.remove(arrived);
+                install(arrived);
+            }
+        }
+    }
+
+    /** Installing a segment that the leader has merged would take documents back out of the merge's result. */
+    private boolean isOutdated(Arrived arrived) {
+        Offer now = offered.get(arrived.offer().id());
+        if (now != null && !now.merged()) {
+            return false;
+        }
+        return !arrived.offer().fresh()
+                || Positions.reach(copy.searchable(), arrived.positions())
+                || (now == null && !Positions.reach(copy.applied(), arrived.positions()));
+    }
+
+    private void install(Arrived arrived) {
+        int fresh = arrived.offer().fresh() ? 1 : 0;
+        installingFresh += fresh;
+        node.counts.taken += (long) fresh * arrived.segment().documents();
+        node.loop.after(own.install(arrived.segment(), arrived.offer().fresh()), () -> installingFresh -= fresh);
+    }
+
+    private void remember(String id) {
+        known.addLast(id);
+        if (known.size() > MOST_REMEMBERED) {
+            known.removeFirst();
+        }
+    }
+
+    void close() {
+        leader = null;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.shardlog.indexer.segments;
+
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.index.store.StoredSegment;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Worker;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/** What {@link Indexing} needs of the open copy that it serves. Positions are by slot, and nobody changes an array of them. */
+public interface LocalCopy {
+    Partition partition();
+
+    IndexStore store();
+
+    long[] applied();
+
+    long[] searchable();
+
+    /** Whether it has stopped reading ahead in the log, until some pending text is in a segment. */
+    boolean isFull();
+
+    boolean hasCaughtUp();
+
+    boolean isBehind();
+
+    /** Whether the node is short of memory for the fields of segments, so that it must choose its own. */
+    boolean isCramped();
+
+    /** Runs a task on its files. Trouble with them ends the copy, and the task then fails. */
+    <T> CompletableFuture<T> run(Worker lane, Callable<T> task);
+
+    /** Takes over the caller's reference, and completes once the store has the segment. */
+    CompletableFuture<Done> install(StoredSegment segment);
+
+    /** Writes a checkpoint, whose files stay until {@link #unpin}. */
+    CompletableFuture<IndexStore.Pin> pin();
+
+    void unpin(IndexStore.Pin pin);
+
+    void assign(Duties duties);
+}

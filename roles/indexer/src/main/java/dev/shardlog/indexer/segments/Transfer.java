@@ -1,0 +1,187 @@
+package dev.shardlog.indexer.segments;
+
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.indexer.segments.SegmentMessages.Offer;
+import dev.shardlog.indexer.segments.SegmentMessages.Piece;
+import dev.shardlog.indexer.segments.SegmentMessages.Read;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Copies some files from a peer into a folder, a few pieces at a time, and checks each against the checksum that it was listed with. */
+final class Transfer {
+    private static final int FRESH_WINDOW = 4;
+    private static final int BULK_WINDOW = 2;
+
+    /** About 100 MB a second with the usual pieces, so that the log and the searches keep their share of both nodes. */
+    private static final Duration BULK_GAP = Duration.ofMillis(5);
+
+    private final SegmentExchange node;
+    private final int partition;
+    private final CheckedFolder folder;
+    private final Worker lane;
+    private final Offer offer;
+    private final String prefix;
+    private final ArrayDeque<CompletableFuture<Piece>> asked = new ArrayDeque<>();
+    private final CompletableFuture<Done> result = new CompletableFuture<>();
+    private long askedBytes;
+
+    // The lane owns these.
+    private List<IndexFiles.Identity> files = List.of();
+    private int finished;
+    private long writtenBytes;
+    private @Nullable IndexOutput out;
+
+    /** @param prefix what every file's name must start with */
+    Transfer(SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Offer offer, String prefix) {
+        this.node = node;
+        this.partition = partition;
+        this.folder = folder;
+        this.lane = lane;
+        this.offer = offer;
+        this.prefix = prefix;
+    }
+
+    /** The sender's side. */
+    static Piece pieceOf(CheckedFolder folder, List<IndexFiles.Identity> files, Read read) throws IOException {
+        byte[] bytes = new byte[Math.clamp(sizeOf(files) - read.offset(), 0, read.length())];
+        long skip = read.offset();
+        int filled = 0;
+        for (IndexFiles.Identity file : files) {
+            int length = Math.clamp(file.length() - skip, 0, bytes.length - filled);
+            if (length > 0) {
+                try (IndexInput in = folder.openInput(file.name(), IOContext.READONCE)) {
+                    in.seek(skip);
+                    in.readBytes(bytes, filled, length);
+                }
+                filled += length;
+            }
+            skip = Math.max(0, skip - file.length());
+        }
+        return new Piece(read.offset() == 0 ? files : List.of(), bytes);
+    }
+
+    static long sizeOf(List<IndexFiles.Identity> files) {
+        return files.stream().mapToLong(IndexFiles.Identity::length).sum();
+    }
+
+    /**
+     * Fails with {@code GONE} if the files are not wanted or not there, with {@code CONFLICT} if some are here already, and with
+     * {@code UNKNOWN} if the peer is silent or they are damaged. The files that were whole and sound by then stay.
+     *
+     * @param source whom to ask for the next piece; null once the files are not wanted any more
+     */
+    CompletableFuture<Done> run(Supplier<@Nullable Address> source) {
+        step(source);
+        return result;
+    }
+
+    CompletableFuture<Done> deleteAll() {
+        return lane.run(() -> deleteFrom(0));
+    }
+
+    private void step(Supplier<@Nullable Address> source) {
+        Address peer = source.get();
+        if (asked.isEmpty() && askedBytes >= offer.bytes()) {
+            result.complete(Done.DONE);
+            return;
+        }
+        if (peer == null) {
+            giveUp(new Failure(Failure.Kind.GONE, offer.id() + " is no longer on offer"));
+            return;
+        }
+        while (asked.size() < (offer.fresh() ? FRESH_WINDOW : BULK_WINDOW) && askedBytes < offer.bytes()) {
+            asked.addLast(node.network.call(
+                    peer,
+                    new Read(partition, offer.id(), askedBytes, node.pieceBytes, offer.fresh()),
+                    node.loop.timings().segmentPiece()));
+            askedBytes += node.pieceBytes;
+        }
+        CompletableFuture<Done> paced = offer.fresh() ? Done.now() : node.loop.sleep(BULK_GAP);
+        node.loop.when(
+                asked.removeFirst()
+                        .thenCompose(piece -> lane.run(() -> write(piece)))
+                        .thenCompose(written -> paced),
+                written -> step(source),
+                this::giveUp);
+    }
+
+    private void giveUp(Failure failure) {
+        node.loop.after(lane.run(() -> deleteFrom(finished)), () -> {
+            // A lane that has refused the task left the file open.
+            IOUtils.closeWhileHandlingException(out);
+            result.completeExceptionally(failure);
+        });
+    }
+
+    private Done write(Piece piece) throws IOException {
+        if (writtenBytes == 0) {
+            begin(piece.files());
+        }
+        byte[] bytes = piece.bytes();
+        if (bytes.length != Math.min(node.pieceBytes, offer.bytes() - writtenBytes)) {
+            throw damaged("a piece has the wrong length");
+        }
+        writtenBytes += bytes.length;
+        for (int at = 0; at < bytes.length; ) {
+            IndexFiles.Identity file = files.get(finished);
+            IndexOutput output = out != null ? out : folder.createOutput(file.name(), IOContext.DEFAULT);
+            out = output;
+            int length = (int) Math.min(bytes.length - at, file.length() - output.getFilePointer());
+            output.writeBytes(bytes, at, length);
+            at += length;
+            if (output.getFilePointer() == file.length()) {
+                out = null;
+                output.close();
+                if (!IndexFiles.holds(folder, file)) {
+                    throw damaged(file.name() + " fails its checksum");
+                }
+                finished++;
+            }
+        }
+        return Done.DONE;
+    }
+
+    private void begin(List<IndexFiles.Identity> listed) throws IOException {
+        if (sizeOf(listed) != offer.bytes()
+                || listed.stream().map(IndexFiles.Identity::name).distinct().count() != listed.size()
+                || !listed.stream()
+                        .allMatch(file -> file.length() > 0
+                                && file.name().startsWith(prefix)
+                                && file.name().matches("\\w[\\w.-]*"))) {
+            throw damaged("its list of files is wrong");
+        }
+        Set<String> here = Set.of(folder.listAll());
+        if (listed.stream().anyMatch(file -> here.contains(file.name()))) {
+            throw new Failure(Failure.Kind.CONFLICT, "a view or a checkpoint still holds files of " + offer.id());
+        }
+        files = listed;
+    }
+
+    private Done deleteFrom(int first) {
+        IOUtils.closeWhileHandlingException(out);
+        out = null;
+        IOUtils.deleteFilesIgnoringExceptions(
+                folder,
+                files.stream().skip(first).map(IndexFiles.Identity::name).toList());
+        return Done.DONE;
+    }
+
+    private Failure damaged(String why) {
+        return Failure.unknown(offer.id() + " was damaged on the way: " + why);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
+import dev.shardlog.runtime.Request;
+import dev.shardlog.runtime.Timings;
+import dev.shardlog.runtime.Worker;
+import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** An indexer's loop and network, with the faults of {@link Rig#slowLanes} and {@link Rig#tamper}. */
+record Faulty(Rig rig, SimNode node) implements Loop, Network {
+    private static final Duration SLOW_TASK = Duration.ofMillis(1200);
+
+    @Override
+    public Worker worker(String name) {
+        Worker lane = node.worker(name);
+        return new Worker() {
+            @Override
+            public <T> CompletableFuture<T> run(Callable<T> task) {
+                String slow = rig.slowLanes.get(node.name());
+                return slow != null && name.startsWith(slow)
+                        ? node.sleep(SLOW_TASK).thenCompose(woken -> lane.run(task))
+                        : lane.run(task);
+            }
+        };
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout, Consumer<R> earlyParts) {
+        return node.network().call(to, request, timeout, earlyParts).thenApply(answer -> {
+            rig.tamper.accept(to.host(), answer);
+            return answer;
+        });
+    }
+
+    @Override
+    public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {
+        node.network().serveInParts(type, handler);
+    }
+
+    @Override
+    public long nowNs() {
+        return node.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return node.wallMicros();
+    }
+
+    @Override
+    public long awakeNs() {
+        return node.awakeNs();
+    }
+
+    @Override
+    public Timings timings() {
+        return node.timings();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return node.random();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        node.execute(task);
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        return node.schedule(delay, task);
+    }
+
+    @Override
+    public void fail(Throwable cause) {
+        node.fail(cause);
+    }
+}
