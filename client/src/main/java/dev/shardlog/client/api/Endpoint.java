@@ -24,12 +24,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * One node's base URL, and whether it answers.
  *
  * <p>A slow request proves nothing about its node, so it only prompts a cheap probe. If the probe goes unanswered too,
- * the node is hung: its requests fail at once, and it is suspected until a later probe succeeds.
+ * the node is hung: its requests fail at once, and it is suspected until a later probe succeeds. A read need
+ * not wait that long: it goes to another node as well once the probe is late.
  */
 final class Endpoint {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final long PROBE_GAP_NS = Duration.ofMillis(250).toNanos();
     private static final Duration WATCH_PERIOD = Duration.ofMillis(250);
+
+    private static final Duration READ_WATCH_PERIOD = Duration.ofMillis(30);
+    private static final long LEAST_LATE_PROBE_NS = Duration.ofMillis(55).toNanos();
 
     private final HttpClient http;
     private final String base;
@@ -40,6 +44,7 @@ final class Endpoint {
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile long heardNs = System.nanoTime();
     private volatile long probedNs = heardNs - PROBE_GAP_NS;
+    private volatile long lateProbeNs = LEAST_LATE_PROBE_NS;
     private volatile boolean suspects;
 
     Endpoint(HttpClient http, URI url, String token) {
@@ -55,9 +60,31 @@ final class Endpoint {
     /** Whether the node is worth a request. Asking about a suspected node also checks whether it is back. */
     boolean usable() {
         if (suspects) {
-            probe();
+            probe(PROBE_GAP_NS);
         }
-        return !suspects && !(probing.get() && System.nanoTime() - probedNs > PROBE_GAP_NS);
+        return !suspects && !isStalled();
+    }
+
+    /** Runs {@code stalled} if the node stops answering anything while this answer is awaited. */
+    void watchRead(CompletableFuture<?> answer, Runnable stalled) {
+        CompletableFuture.delayedExecutor(READ_WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                .execute(() -> {
+                    if (answer.isDone()) {
+                        return;
+                    }
+                    if (isStalled()) {
+                        stalled.run();
+                        return;
+                    }
+                    if (System.nanoTime() - heardNs > READ_WATCH_PERIOD.toNanos()) {
+                        probe(lateProbeNs);
+                    }
+                    watchRead(answer, stalled);
+                });
+    }
+
+    private boolean isStalled() {
+        return probing.get() && System.nanoTime() - probedNs > lateProbeNs && heardNs - probedNs < 0;
     }
 
     HttpRequest.Builder request(String path) {
@@ -112,7 +139,7 @@ final class Endpoint {
                         watching.set(false);
                         if (!unanswered.isEmpty()) {
                             if (System.nanoTime() - heardNs > WATCH_PERIOD.toNanos()) {
-                                probe();
+                                probe(PROBE_GAP_NS);
                             }
                             watch();
                         }
@@ -121,14 +148,19 @@ final class Endpoint {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback takes every outcome.
-    private void probe() {
-        if (System.nanoTime() - probedNs < PROBE_GAP_NS || !probing.compareAndSet(false, true)) {
+    private void probe(long gapNs) {
+        if (System.nanoTime() - probedNs < gapNs || !probing.compareAndSet(false, true)) {
             return;
         }
         long startedNs = System.nanoTime();
         probedNs = startedNs;
         http.sendAsync(request("/").timeout(PROBE_TIMEOUT).build(), HttpResponse.BodyHandlers.discarding())
                 .whenComplete((response, error) -> {
+                    if (error == null) {
+                        // A distant node is late only by its own measure.
+                        lateProbeNs =
+                                Math.clamp(3 * (System.nanoTime() - startedNs), LEAST_LATE_PROBE_NS, PROBE_GAP_NS);
+                    }
                     suspects = error != null && heardNs - startedNs < 0;
                     probing.set(false);
                     if (suspects) {

@@ -22,8 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +32,8 @@ import tools.jackson.databind.JsonNode;
  * The cluster's HTTP API, with one method per endpoint. It is thread-safe.
  *
  * <p>Requests are spread over the nodes that answer. One that is safe to repeat moves on to another node after a
- * transient failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. Every future
+ * transient failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. A get
+ * or a search also goes to another node when its own has stalled for about 100 ms. Every future
  * fails with a {@link Failure}; {@link #await} unwraps it.
  */
 public final class HttpApi implements AutoCloseable {
@@ -39,7 +41,19 @@ public final class HttpApi implements AutoCloseable {
     private static final int MAX_ANSWERED_ATTEMPTS = 3;
     private static final String JSON = "application/json";
 
-    private record Call(String method, String path, byte[] body, String accept, Duration timeout, boolean repeatable) {}
+    /** @param hedged whether it only reads, so that two nodes may have it at once */
+    private record Call(
+            String method,
+            String path,
+            byte[] body,
+            String accept,
+            Duration timeout,
+            boolean repeatable,
+            boolean hedged) {
+        Call(String method, String path, byte[] body, String accept, Duration timeout, boolean repeatable) {
+            this(method, path, body, accept, timeout, repeatable, false);
+        }
+    }
 
     private final HttpClient http;
     private final List<Endpoint> endpoints;
@@ -296,8 +310,8 @@ public final class HttpApi implements AutoCloseable {
         http.shutdownNow();
     }
 
-    private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean repeatable) {
-        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, repeatable))
+    private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean reads) {
+        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads))
                 .thenApply(answer ->
                         answer.length == 0 ? ApiJson.MAPPER.missingNode() : ApiJson.decode(answer, JsonNode.class));
     }
@@ -324,7 +338,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage unwraps the inner future.
+    @SuppressWarnings("FutureReturnValueIgnored") // Each outcome reaches the result.
     private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft) {
         Endpoint endpoint = order.getFirst();
         List<Endpoint> rest = order.subList(1, order.size());
@@ -333,25 +347,47 @@ public final class HttpApi implements AutoCloseable {
                 .header("Content-Type", JSON)
                 .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
                 .build();
-        return endpoint.send(request, call.timeout(), rest.isEmpty())
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        CompletableFuture<Done> ownEnded = new CompletableFuture<>();
+        AtomicBoolean movedOn = new AtomicBoolean();
+        IntConsumer moveOn = refusals -> {
+            if (movedOn.compareAndSet(false, true)) {
+                attempt(call, rest, refusals).whenComplete((body, error) -> {
+                    if (error == null) {
+                        result.complete(body);
+                    } else {
+                        // A node that had only stalled may still answer.
+                        ownEnded.thenRun(() -> result.completeExceptionally(error));
+                    }
+                });
+            }
+        };
+        endpoint.send(request, call.timeout(), rest.isEmpty())
                 .handle((response, error) -> {
-                    if (error != null) {
-                        Failure failure = Failure.of(error);
-                        // Only after a broken connection or a timeout can the request have arrived.
-                        boolean again = call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN;
-                        return again && !rest.isEmpty()
-                                ? attempt(call, rest, refusalsLeft)
-                                : CompletableFuture.<byte[]>failedFuture(failure);
+                    if (error == null && response.statusCode() / 100 == 2) {
+                        return result.complete(response.body());
                     }
-                    if (response.statusCode() / 100 == 2) {
-                        return completedFuture(response.body());
+                    Failure failure = error == null
+                            ? ApiError.failureOf(response.statusCode(), response.body())
+                            : Failure.of(error);
+                    boolean again = !rest.isEmpty()
+                            && (error == null
+                                    ? failure.isTransient()
+                                            && call.repeatable()
+                                            && refusalsLeft > 1
+                                            && rest.getFirst().usable()
+                                    : call.repeatable() || failure.kind() == Failure.Kind.RETRYABLE);
+                    if (!again) {
+                        throw failure;
                     }
-                    Failure refusal = ApiError.failureOf(response.statusCode(), response.body());
-                    boolean again = refusal.isTransient() && call.repeatable() && refusalsLeft > 1;
-                    return again && !rest.isEmpty() && rest.getFirst().usable()
-                            ? attempt(call, rest, refusalsLeft - 1)
-                            : CompletableFuture.<byte[]>failedFuture(refusal);
+                    moveOn.accept(error == null ? refusalsLeft - 1 : refusalsLeft);
+                    return false;
                 })
-                .thenCompose(Function.identity());
+                .exceptionally(result::completeExceptionally)
+                .thenRun(() -> ownEnded.complete(Done.DONE));
+        if (call.hedged() && !rest.isEmpty()) {
+            endpoint.watchRead(result, () -> moveOn.accept(refusalsLeft));
+        }
+        return result;
     }
 }

@@ -27,6 +27,8 @@ class HttpApiTest {
         final AtomicInteger requests = new AtomicInteger();
         final HttpServer server;
         volatile Reply answer;
+        volatile CompletableFuture<Reply> late = new CompletableFuture<>();
+        volatile Runnable onRequest = () -> {};
 
         Node(Reply answer) {
             this.answer = answer;
@@ -36,7 +38,8 @@ class HttpApiTest {
         @Override
         public CompletableFuture<Reply> answer(HttpServer.Call call) {
             requests.addAndGet(call.uri().equals("/") ? 0 : 1);
-            return answer == null ? new CompletableFuture<>() : completedFuture(answer);
+            onRequest.run();
+            return answer == null ? late : completedFuture(answer);
         }
 
         @Override
@@ -81,6 +84,20 @@ class HttpApiTest {
             while (hung.requests.get() == 1) {
                 api.health().join();
             }
+        }
+    }
+
+    @Test
+    void aSearchGoesToAnotherNodeWhileItsOwnIsStalledAndTheFirstAnswerCounts() {
+        CompletableFuture<Reply> woken = new CompletableFuture<>();
+        Node stalled = new Node(null);
+        stalled.late = woken;
+        Node other = new Node(null);
+        other.onRequest = () -> woken.complete(GREEN);
+        try (HttpApi api = api(stalled, other)) {
+            assertThat(api.search("things", "{}").join().path("status").asString())
+                    .isEqualTo("green");
+            assertThat(other.requests).hasValue(1);
         }
     }
 

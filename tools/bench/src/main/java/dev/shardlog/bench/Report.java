@@ -12,6 +12,7 @@ import java.math.MathContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -34,7 +35,7 @@ public record Report(
     /** A check with its value. One that found nothing to measure has not passed. */
     public record Judged(Scenario.Check check, double value) {
         public boolean passed() {
-            return value <= check.atMost();
+            return check.allows(value);
         }
     }
 
@@ -70,10 +71,11 @@ public record Report(
         }
         for (Judged judged : checks) {
             ObjectNode scope = describe(judged.check());
-            scope.remove(List.of("metric", "at_most"));
+            scope.remove(List.of("metric", "at_most", "at_least"));
             out.println((judged.passed() ? "passed  " : "FAILED  ")
                     + judged.check().metric().label() + " "
-                    + text(judged.value()) + ", at most " + text(judged.check().atMost())
+                    + text(judged.value()) + limit("least", judged.check().atLeast())
+                    + limit("most", judged.check().atMost())
                     + (scope.isEmpty() ? "" : " " + scope));
         }
         out.println(scenario
@@ -113,6 +115,10 @@ public record Report(
                     .putRawValue("ack_max_ms", number(second.max()));
         }
         return root.toPrettyString() + "\n";
+    }
+
+    private static String limit(String end, @Nullable Double limit) {
+        return limit == null ? "" : ", at " + end + " " + text(limit);
     }
 
     private static ObjectNode describe(Scenario.Check check) {

@@ -157,7 +157,7 @@ public final class Run {
         stage.workers().start(switches::watch);
         stage.workers().start(gauges::watch);
         stage.workers().start(this::narrate);
-        List<Thread> asking = indexed ? queries.start() : List.of();
+        List<Thread> asking = indexed ? queries.start(site::apiWith) : List.of();
         load.addAll(timeline.start(options.randomFaults()));
         RunThreads.join(load);
         stage.clock().sleepUntil(scenario.durationS());

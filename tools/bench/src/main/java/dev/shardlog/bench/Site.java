@@ -124,6 +124,11 @@ public final class Site implements AutoCloseable {
         return api;
     }
 
+    /** The caller closes it. */
+    public HttpApi apiWith(String otherToken) {
+        return new HttpApi(urls, otherToken, trust);
+    }
+
     public ShardlogClient connect(List<URI> through) {
         return ShardlogClient.connect(through, token, trust);
     }

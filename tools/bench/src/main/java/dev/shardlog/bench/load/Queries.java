@@ -13,6 +13,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +44,8 @@ public final class Queries {
     private final LoadClients traffic;
     private final Waits waits = new Waits();
     private final Waits good = new Waits();
+    private final Waits failures = new Waits();
+    private final Waits flooded = new Waits();
     private final List<Waits> visible;
     private final List<Waits> changeVisible;
     private final ChangeProbes changes;
@@ -64,15 +68,40 @@ public final class Queries {
         changes.preload();
     }
 
-    /** The threads end once the load has, and its queries have been answered or have failed. */
-    public List<Thread> start() {
+    /**
+     * The threads end once the load has, and its queries have been answered or have failed.
+     *
+     * @param connector reaches the cluster with another token
+     */
+    public List<Thread> start(Function<String, HttpApi> connector) {
         Thread prober = stage.workers().startTimed("probes", this::sendProbes);
         Thread finder = stage.workers().start(() -> findProbes(prober));
         Thread changer = stage.workers().startTimed("changes", changes::run);
         Scenario.Queries spec = stage.scenario().queries();
-        return spec == null
-                ? List.of(prober, finder, changer)
-                : List.of(prober, finder, changer, stage.workers().startTimed("queries", () -> ask(spec)));
+        List<Thread> threads = new ArrayList<>(List.of(prober, finder, changer));
+        if (spec != null) {
+            threads.add(stage.workers().startTimed("queries", () -> ask(spec)));
+            Scenario.Flood flood = spec.flood();
+            if (flood != null && stage.part().leads()) {
+                threads.add(stage.workers().start(() -> Flood.run(stage, flood, connector, flooded)));
+            }
+        }
+        return threads;
+    }
+
+    /** How long each query that failed took to do so. */
+    public Waits failures() {
+        return failures;
+    }
+
+    /** The waits of the flood's searches that were served. */
+    public Waits flooded() {
+        return flooded;
+    }
+
+    public boolean hasFlood() {
+        Scenario.Queries spec = stage.scenario().queries();
+        return spec != null && spec.flood() != null;
     }
 
     /** A query that failed has an infinite wait. */
@@ -143,6 +172,7 @@ public final class Queries {
                         search(api, search, dueS);
                     }
                 } catch (Failure failure) {
+                    failures.record(dueS, stage.clock().nowS() - dueS, 1);
                     fail(dueS, failure.getMessage());
                 } finally {
                     room.release();
@@ -185,12 +215,14 @@ public final class Queries {
         double tookS = stage.clock().nowS() - dueS;
         waits.record(dueS, tookS, 1);
         if (!stage.workload().catalog().isGenerated()
-                || stage.verdict()
-                        .check(
-                                Promise.HITS_MATCH_THEIR_SEARCH,
-                                new Question(body).flawIn(answer).map(how -> how + ", for " + body))) {
+                || stage.verdict().check(Promise.HITS_MATCH_THEIR_SEARCH, flawIn(answer, body))) {
             wasRight(dueS, tookS);
         }
+    }
+
+    private static Optional<String> flawIn(JsonNode answer, String body) {
+        Question question = new Question(body);
+        return question.flawIn(answer).or(() -> question.flawInFacets(answer)).map(how -> how + ", for " + body);
     }
 
     private void wasRight(double dueS, double tookS) {

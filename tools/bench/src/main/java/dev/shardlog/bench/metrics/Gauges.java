@@ -25,6 +25,8 @@ public final class Gauges {
     private final Counter ownCpuMicros = new Counter();
     private final Counter puts = new Counter();
     private final Counter gets = new Counter();
+    private final Counter snapshotBytes = new Counter();
+    private final Counter bytes = new Counter();
     private final Counter attempts = new Counter();
     private final Counter writes = new Counter();
     private final Supplier<Map<String, Long>> residentBytes;
@@ -46,6 +48,7 @@ public final class Gauges {
     public void sampleClients() {
         double nowS = stage.clock().nowS();
         attempts.sample(nowS, Map.of("", traffic.attempts()));
+        bytes.sample(nowS, Map.of("", traffic.bytes()));
         writes.sample(nowS, Map.of("", traffic.writes()));
         ProcessHandle.current()
                 .info()
@@ -74,6 +77,7 @@ public final class Gauges {
             figures(status.nodes(), "object_lists")
                     .forEach((node, lists) -> putsAndLists.merge(node, lists, Long::sum));
             puts.sample(askedS, putsAndLists);
+            snapshotBytes.sample(askedS, figures(status.nodes(), "snapshot_bytes_uploaded"));
             gets.sample(askedS, figures(status.nodes(), "object_gets"));
         });
     }
@@ -107,6 +111,12 @@ public final class Gauges {
 
     double gets(double fromS, double toS) {
         return gets.between(fromS, toS);
+    }
+
+    /** Only the leading part samples the nodes, while every part counts what it wrote. */
+    Figure snapshotBytesPerByte(double fromS, double toS) {
+        return new Figure.Ratio(
+                stage.part().leads() ? snapshotBytes.between(fromS, toS) : 0, bytes.between(fromS, toS));
     }
 
     Figure attemptsPerWrite(double fromS, double toS) {

@@ -148,13 +148,12 @@ public record Measures(
                 Spread asked = asked(scope);
                 yield new Ratio((double) asked.unfinished(), (double) asked.count());
             }
+            case QUERY_WORST_SECOND_P99_MS -> worstSecondP99(List.of(queries.waits()), fromS, toS);
+            case QUERY_REFUSAL_P99_MS -> quantile(0.99, Spread.of(List.of(queries.failures()), fromS, toS));
             case QUERY_GOODPUT_PER_S ->
-                new Total(
-                        stage.scenario().queries() == null || toS <= fromS
-                                ? Double.NaN
-                                : (double) Spread.of(List.of(queries.good()), fromS, toS)
-                                                .count()
-                                        / (toS - fromS));
+                perSecond(queries.good(), stage.scenario().queries() != null, fromS, toS);
+            case FLOOD_SERVED_PER_S -> perSecond(queries.flooded(), queries.hasFlood(), fromS, toS);
+            case SNAPSHOT_BYTES_PER_BYTE -> gauges.snapshotBytesPerByte(fromS, toS);
             case ATTEMPTS_PER_WRITE ->
                 gauges.attemptsPerWrite(fromS, scope.toS() < stage.scenario().durationS() ? toS : FOR_EVER);
             case OBJECT_PUTS_PER_S -> new Worst(gauges.puts(fromS, toS) / (toS - fromS));
@@ -165,6 +164,13 @@ public record Measures(
             }
             case UNCOLLECTED_FRACTION -> new Worst(uncollectedFraction);
         };
+    }
+
+    private static Figure perSecond(Waits waits, boolean measured, double fromS, double toS) {
+        return new Total(
+                measured && toS > fromS
+                        ? (double) Spread.of(List.of(waits), fromS, toS).count() / (toS - fromS)
+                        : Double.NaN);
     }
 
     private static Figure quantile(double fraction, Spread waits) {

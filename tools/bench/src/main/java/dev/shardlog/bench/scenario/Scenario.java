@@ -183,10 +183,20 @@ public record Scenario(
         }
     }
 
-    public record Queries(Curve rate, QueryMix mix) {
+    public record Queries(
+            Curve rate, QueryMix mix, @Nullable Flood flood) {
         public Queries {
             Rules.present(rate, "rate");
             Rules.present(mix, "mix");
+        }
+    }
+
+    /** Another token keeps so many copies of one search unanswered. */
+    public record Flood(double fromS, double toS, int connections, String search) {
+        public Flood {
+            Rules.period(fromS, toS);
+            Rules.that(connections > 0 && connections <= 10_000, "'connections' must be from 1 to 10000");
+            Rules.present(search, "search");
         }
     }
 
@@ -237,17 +247,23 @@ public record Scenario(
     /** A limit on a metric, over the writes due in a period or over one event. */
     public record Check(
             Metric metric,
-            Double atMost,
+            @Nullable Double atMost,
+            @Nullable Double atLeast,
             @Nullable Double fromS,
             @Nullable Double toS,
             @Nullable String event,
             boolean spareFaulted) {
         public Check {
             Rules.present(metric, "metric");
-            Rules.present(atMost, "at_most");
+            Rules.that(atMost != null || atLeast != null, "'at_most' or 'at_least' is missing");
             if (fromS != null && toS != null) {
                 Rules.period(fromS, toS);
             }
+        }
+
+        /** NaN is within no limit. */
+        public boolean allows(double value) {
+            return (atMost == null || value <= atMost) && (atLeast == null || value >= atLeast);
         }
     }
 }

@@ -50,6 +50,14 @@ public final class Question {
         if (hits.size() != Math.min(total, request.path("size").asInt())) {
             return Optional.of(hits.size() + " hits came with a total of " + total);
         }
+        if (request.path("track_total_hits").asBoolean(false)
+                && !answer.path("hits")
+                        .path("total")
+                        .path("relation")
+                        .asString("")
+                        .equals("eq")) {
+            return Optional.of("the total is not exact");
+        }
         Set<String> ids = new HashSet<>();
         double previous = Double.NEGATIVE_INFINITY;
         for (JsonNode hit : hits) {
@@ -65,11 +73,27 @@ public final class Question {
                                     split(hit.path("_source").path("title").asString(""))))) {
                 return Optional.of("the source of " + id + " does not match");
             }
+
             double place = isSorted() ? sortValue(source) : -hit.path("_score").asDouble(0);
             if (place < previous) {
                 return Optional.of(id + " is out of order");
             }
             previous = place;
+        }
+        return Optional.empty();
+    }
+
+    /** Every product has one value for each facet, so buckets that are of another instant than the total do not add up. */
+    public Optional<String> flawInFacets(JsonNode answer) {
+        for (String name : aggregations().propertyNames()) {
+            JsonNode facet = answer.path("aggregations").path(name);
+            long counted = facet.path("sum_other_doc_count").asLong(0);
+            for (JsonNode bucket : facet.path("buckets")) {
+                counted += bucket.path("doc_count").asLong(0);
+            }
+            if (counted != totalIn(answer)) {
+                return Optional.of("the " + name + " add up to " + counted + ", with a total of " + totalIn(answer));
+            }
         }
         return Optional.empty();
     }

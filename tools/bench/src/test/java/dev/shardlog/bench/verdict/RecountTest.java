@@ -58,6 +58,24 @@ class RecountTest {
     }
 
     @Test
+    void facetsMustAddUpToTheTotal() {
+        String whole = RIGHT.replace("'brands': {", "'brands': {'sum_other_doc_count': 1, ");
+        assertThat(QUESTION.flawInFacets(ApiJson.MAPPER.readTree(json(whole)))).isEmpty();
+        assertThat(QUESTION.flawInFacets(
+                        ApiJson.MAPPER.readTree(json(whole.replace("'doc_count': 0", "'doc_count': 1")))))
+                .contains("the prices add up to 4, with a total of 3");
+    }
+
+    @Test
+    void aTotalThatWasAskedForMustBeExact() {
+        Question question = new Question(json("{'size': 0, 'track_total_hits': true}"));
+        String answer = json("{'hits': {'total': {'value': 9, 'relation': 'eq'}, 'hits': []}}");
+        assertThat(question.flawIn(ApiJson.MAPPER.readTree(answer))).isEmpty();
+        assertThat(question.flawIn(ApiJson.MAPPER.readTree(answer.replace("eq", "gte"))))
+                .contains("the total is not exact");
+    }
+
+    @Test
     void theSurplusesOfPartsCancelOut() {
         Recount leader = recount(RIGHT, id -> id.equals("a"));
         Recount other = recount(RIGHT, id -> !id.equals("a"));
