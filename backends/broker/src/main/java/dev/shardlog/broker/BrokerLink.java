@@ -99,6 +99,11 @@ final class BrokerLink {
         return answeredNs;
     }
 
+    /** For how long the oldest parcel that no two brokers have confirmed has waited here. */
+    long waitNs() {
+        return awaited.isEmpty() ? 0 : peers.loop().nowNs() - awaited.element().queuedNs;
+    }
+
     void offer(AppendPayload parcel) {
         if (!cut) {
             Delivery delivery = new Delivery(parcel, peers.loop());

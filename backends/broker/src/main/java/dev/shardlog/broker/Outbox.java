@@ -18,6 +18,14 @@ final class Outbox {
     /** A lone append leaves at once. A stream waits up to this long, and costs far fewer messages and syncs. */
     private static final Duration FLUSH_GAP = Duration.ofMillis(1);
 
+    /**
+     * While appends queue, the gap grows to this share of their wait. A backlog then costs the brokers fewer messages than a
+     * load that they keep up with, and so it drains.
+     */
+    private static final int WAITS_PER_GAP = 32;
+
+    private static final Duration LONGEST_GAP = Duration.ofMillis(25);
+
     private final BrokerPeers peers;
     private final SuspectBrokers suspects;
     private final long maxBacklogBytes;
@@ -76,5 +84,12 @@ final class Outbox {
         due.clear();
         // Last, because a listener that hears of a cut may append.
         shares.keySet().forEach(BrokerLink::checkBacklog);
+        long waitNs = 0;
+        for (BrokerLink link : shares.keySet()) {
+            waitNs = Math.max(waitNs, link.waitNs());
+        }
+        if (waitNs / WAITS_PER_GAP > FLUSH_GAP.toNanos()) {
+            flush.restFor(Duration.ofNanos(Math.min(waitNs / WAITS_PER_GAP, LONGEST_GAP.toNanos())));
+        }
     }
 }

@@ -19,7 +19,14 @@ final class Brokers implements LogletConformance.Servers {
     private final FakeRegistry registry;
     private final Map<String, SimNode> nodes = new TreeMap<>();
 
+    private final BrokerTuning tuning;
+
     Brokers(World world, FakeRegistry registry, int count) {
+        this(world, registry, count, BrokerTuning.SMALL);
+    }
+
+    Brokers(World world, FakeRegistry registry, int count, BrokerTuning tuning) {
+        this.tuning = tuning;
         this.world = world;
         this.registry = registry;
         IntStream.range(0, count).forEach(index -> restart(Character.toString('A' + index), emptyDisk()));
@@ -49,7 +56,7 @@ final class Brokers implements LogletConformance.Servers {
         SimNode node = world.start(name, disk);
         nodes.put(name, node);
         Presence presence = registry.join(node, "zone-" + name);
-        new Broker(node, node.network(), disk, registry.view(node), presence, BrokerTuning.SMALL);
+        new Broker(node, node.network(), disk, registry.view(node), presence, tuning);
     }
 
     void losePowerAndRestart(String name) {

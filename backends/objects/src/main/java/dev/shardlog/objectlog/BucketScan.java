@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +66,7 @@ final class BucketScan {
         this.catalog = new ObjectIndex(incarnation);
         this.watermark = new WatermarkRecord(registry, catalog);
         this.refreshing = new SharedChore(loop, () -> list().thenCompose(this::load));
-        this.searching = new SharedChore(loop, () -> scan(watermark.get(), Done.now(), new HashMap<>()));
+        this.searching = new SharedChore(loop, () -> scan(watermark.get(), Done.now(), this::loadTable));
         this.rereading = new SharedChore(loop, () -> loadTables(List.copyOf(unreadable.keySet())));
     }
 
@@ -120,7 +121,13 @@ final class BucketScan {
     CompletableFuture<Done> raiseWatermark() {
         Watermark old = watermark.get();
         long stored = catalog.highestSequence();
-        return scan(old, Done.now(), new HashMap<>())
+        // What comes after the last known object is beyond the new watermark, and what was deleted was not needed.
+        return scan(
+                        old,
+                        Done.now(),
+                        sequence -> sequence > stored || catalog.hasDeleted(sequence)
+                                ? completedFuture(false)
+                                : loadTable(sequence))
                 .thenCompose(unlisted -> watermark.get().sequence() != old.sequence()
                         ? Done.now()
                         : watermark.raiseTo(
@@ -175,7 +182,7 @@ final class BucketScan {
     /** It starts again if its watermark was not the latest, since cleanup may have made gaps above that one. */
     private CompletableFuture<Done> recover(CompletableFuture<Done> fenced) {
         Watermark from = watermark.get();
-        return scan(from, fenced, sinceFence)
+        return scan(from, fenced, this::existedAfterFence)
                 .thenCompose(unlisted -> registry.sync())
                 .thenCompose(done -> watermark.get().sequence() == from.sequence() ? Done.now() : recover(fenced));
     }
@@ -185,7 +192,7 @@ final class BucketScan {
      * never change, so it lists and loads them meanwhile. Only the answer that one is absent has to come later.
      */
     private CompletableFuture<NavigableSet<Long>> scan(
-            Watermark from, CompletableFuture<Done> fenced, Map<Long, Boolean> answers) {
+            Watermark from, CompletableFuture<Done> fenced, LongFunction<CompletableFuture<Boolean>> exists) {
         return list().thenCompose(listed -> {
             CompletableFuture<?> loaded = load(listed)
                     .thenCompose(done -> fenced)
@@ -193,18 +200,17 @@ final class BucketScan {
                     .thenCompose(done -> loadTables(listed.sequences().tailSet(from.searchFrom()).stream()
                             .filter(sequence -> !catalog.knows(sequence) && !unreadable.containsKey(sequence))
                             .toList()));
-            return fenced.thenCompose(
-                            done -> GapSearch.run(from, listed.sequences(), sequence -> exists(sequence, answers)))
+            return fenced.thenCompose(done -> GapSearch.run(from, listed.sequences(), exists))
                     .thenCombine(loaded, (unlisted, done) -> unlisted);
         });
     }
 
-    private CompletableFuture<Boolean> exists(long sequence, Map<Long, Boolean> answers) {
-        Boolean known = answers.get(sequence);
+    private CompletableFuture<Boolean> existedAfterFence(long sequence) {
+        Boolean known = sinceFence.get(sequence);
         return known != null
                 ? completedFuture(known)
                 : loadTable(sequence).thenApply(found -> {
-                    answers.put(sequence, found);
+                    sinceFence.put(sequence, found);
                     return found;
                 });
     }

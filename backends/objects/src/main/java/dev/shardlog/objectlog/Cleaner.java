@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,12 +37,15 @@ final class Cleaner {
     private final BucketQueue store;
     private final PackSweeper packs;
     private final Compactor compactor;
+    private final BooleanSupplier appendsQueue;
     private @Nullable List<Registry.Server> sweptFor;
     private long sweptAtNs;
     private int sweeps;
     private long recordedAtNs;
 
-    Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher) {
+    /** Compaction pauses while {@code appendsQueue}. */
+    Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier appendsQueue) {
+        this.appendsQueue = appendsQueue;
         this.context = context;
         this.loop = context.loop();
         this.surveys = surveys;
@@ -130,7 +134,9 @@ final class Cleaner {
     private void compact() {
         CompletableFuture<Integer> stored = completedFuture(0);
         for (ObjectIndex catalog : surveys.catalogs()) {
-            if (!catalog.endedAtNs().isEmpty() && context.looksAfter(catalog.incarnation())) {
+            if (!appendsQueue.getAsBoolean()
+                    && !catalog.endedAtNs().isEmpty()
+                    && context.looksAfter(catalog.incarnation())) {
                 stored = stored.thenCompose(before -> compactor.round(catalog).thenApply(more -> before + more));
             }
         }

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** A node's handle on an object log. A placement has one holder: the incarnation that uploads the segment. */
 public final class ObjectBackend implements Backend {
@@ -61,15 +60,15 @@ public final class ObjectBackend implements Backend {
         }
         Registry.Server chosen = all.get(shard % all.size());
         if (!qualifies(chosen, ServiceLink::isWell)) {
-            // When every service is stalled the store is at fault, and moving would not help.
-            List<Registry.Server> fit = Stream.<Predicate<ServiceLink>>of(
-                            ServiceLink::isWell, ServiceLink::works, ServiceLink::answers)
-                    .map(test -> all.stream()
-                            .filter(server -> qualifies(server, test))
-                            .toList())
-                    .filter(servers -> !servers.isEmpty())
-                    .findFirst()
-                    .orElse(List.of());
+            // The few that are well could not carry all shards, so then those on probation take theirs too. When every
+            // service is stalled the store is at fault, and moving would not help.
+            List<Registry.Server> fit = those(ServiceLink::isWell);
+            List<Registry.Server> working = those(ServiceLink::works);
+            if (2 * fit.size() < working.size()) {
+                fit = working;
+            } else if (working.isEmpty()) {
+                fit = those(ServiceLink::answers);
+            }
             if (fit.isEmpty()) {
                 return Optional.empty();
             }
@@ -82,6 +81,12 @@ public final class ObjectBackend implements Backend {
     public Loglet loglet(SegmentId segment, Placement placement) {
         require(placement.holders().size() == 1, "a segment in an object log has one holder");
         return new ObjectLoglet(segment, placement.holders().getFirst());
+    }
+
+    private List<Registry.Server> those(Predicate<ServiceLink> test) {
+        return registry.servers().stream()
+                .filter(server -> qualifies(server, test))
+                .toList();
     }
 
     private boolean qualifies(Registry.Server server, Predicate<ServiceLink> test) {

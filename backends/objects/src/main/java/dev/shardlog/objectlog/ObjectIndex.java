@@ -36,6 +36,9 @@ final class ObjectIndex {
     /** Directories and windows that may be deleted. Unlike shared objects, they need not wait for the watermark. */
     private final Set<String> spentKeys = new LinkedHashSet<>();
 
+    /** The last shared objects that this service has deleted. */
+    private final NavigableSet<Long> deleted = new TreeSet<>();
+
     private long highestSequence = -1;
     private boolean hasNewWindows;
 
@@ -242,6 +245,20 @@ final class ObjectIndex {
     }
 
     void deleted(List<String> keys) {
-        keys.forEach(key -> Keys.parseSequence(key).ifPresentOrElse(garbage::remove, () -> spentKeys.remove(key)));
+        for (String key : keys) {
+            spentKeys.remove(key);
+            Keys.parseSequence(key).ifPresent(sequence -> {
+                garbage.remove(sequence);
+                deleted.add(sequence);
+            });
+        }
+        if (!deleted.isEmpty()) {
+            deleted.headSet(deleted.last() - Watermark.STRAGGLERS).clear();
+        }
+    }
+
+    /** Whether this service has deleted a shared object that a search may still ask for. */
+    boolean hasDeleted(long sequence) {
+        return deleted.contains(sequence);
     }
 }

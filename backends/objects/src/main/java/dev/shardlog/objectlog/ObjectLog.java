@@ -74,7 +74,7 @@ public final class ObjectLog {
         network.serve(
                 ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses)::read);
         network.serve(ProbeUploader.class, probe -> pulse());
-        Cleaner cleaner = new Cleaner(context, surveys, fetcher);
+        Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.isBehind());
         cleaner.start();
         new Standby(context, surveys).start();
         registry.onChange(this::giveUpOnHoldersThatAreDown);

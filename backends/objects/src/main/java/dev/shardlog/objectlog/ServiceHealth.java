@@ -31,11 +31,15 @@ final class ServiceHealth {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(3);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(12);
 
+    private static final Duration MISTAKE_MEMORY = Duration.ofSeconds(30);
+
     private final Loop loop;
     private final Network network;
     private final Registry registry;
     private final PeerHealth<Placement.Holder> health;
     private final Set<Placement.Holder> stalled = new HashSet<>();
+
+    private final Map<Placement.Holder, Long> cameBackAtNs = new HashMap<>();
 
     /** How many probes of each service are under way. */
     private final Map<Placement.Holder, Integer> probes = new HashMap<>();
@@ -53,6 +57,8 @@ final class ServiceHealth {
         health.onChange((service, standing) -> {
             if (standing == Standing.SUSPECT) {
                 onSilent.accept(service);
+            } else if (standing == Standing.PROBATION) {
+                cameBackAtNs.put(service, loop.nowNs());
             }
         });
     }
@@ -68,6 +74,14 @@ final class ServiceHealth {
     /** Whether it last said that it has been unable to store anything for seconds. */
     boolean isStalled(Placement.Holder service) {
         return stalled.contains(service);
+    }
+
+    /** How much longer a service that is behind may be silent. One that was given up too soon lately gets much more. */
+    Duration graceOf(Placement.Holder service) {
+        Long cameBack = cameBackAtNs.get(service);
+        return cameBack == null || loop.hasElapsed(cameBack, MISTAKE_MEMORY)
+                ? loop.timings().busyServiceGrace()
+                : loop.timings().patientSilence();
     }
 
     void answered(Placement.Holder service) {
@@ -91,6 +105,7 @@ final class ServiceHealth {
     void forget(Placement.Holder service) {
         health.forget(service);
         stalled.remove(service);
+        cameBackAtNs.remove(service);
     }
 
     /** A service that is not trusted is probed by {@link #health} itself. */

@@ -58,6 +58,9 @@ final class ServiceLink {
     private long progressNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private long refusedAtNs;
+    private long heardAwakeNs;
+    private boolean wasBehind;
+    private long lastWaitNs;
     private boolean backingOff;
     private boolean over;
 
@@ -158,7 +161,10 @@ final class ServiceLink {
     }
 
     void tick() {
-        health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
+        // A service that was behind when it last spoke gets more time, since sending its backlog elsewhere only adds
+        // load.
+        boolean excused = wasBehind && !loop.hasBeenAwake(heardAwakeNs, health.graceOf(holder));
+        health.tick(holder, !excused && (!calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty()));
         if (!health.answers(holder)) {
             abortCalls();
         }
@@ -198,15 +204,20 @@ final class ServiceLink {
         if (!ready.isEmpty()) {
             ready.addLast(ready.getFirst());
         }
-        UploadBlocks request = new UploadBlocks(holder.incarnation(), sender, Block.join(blocks), closed);
+        Duration patience = patience();
+        UploadBlocks request =
+                new UploadBlocks(holder.incarnation(), sender, Block.join(blocks), closed, (int) patience.toMillis());
         closed = new ArrayList<>();
         int charge = bytes;
+        long sentNs = loop.nowNs();
         inFlightBytes += charge;
         loop.when(
-                network.call(address, request, loop.timings().serviceCall().plusSeconds(1), part -> apply(sent, part)),
+                network.call(
+                        address, request, patience.multipliedBy(3).dividedBy(2), part -> apply(sent, sentNs, part)),
                 progress -> {
                     backoffMs = MIN_BACKOFF_MS;
-                    apply(sent, progress);
+                    lastWaitNs = loop.nowNs() - sentNs;
+                    apply(sent, sentNs, progress);
                     windowBytes = Math.clamp(progress.windowBytes(), 1, MAX_IN_FLIGHT_BYTES);
                     finish(sent, charge);
                 },
@@ -223,7 +234,15 @@ final class ServiceLink {
                 });
     }
 
-    private void apply(List<Sent> sent, Progress progress) {
+    /** What is not answered in time is sent again. A service that is behind must not spend its time on such copies. */
+    private Duration patience() {
+        Duration least = loop.timings().serviceCall();
+        return Duration.ofNanos(Math.clamp(4 * lastWaitNs, least.toNanos(), 8 * least.toNanos()));
+    }
+
+    private void apply(List<Sent> sent, long sentNs, Progress progress) {
+        heardAwakeNs = loop.awakeNs();
+        wasBehind = isPushedBack() || loop.hasElapsed(sentNs, loop.timings().slowAppend());
         health.answered(holder);
         if (progress.durable().length > 0) {
             progressNs = loop.nowNs();

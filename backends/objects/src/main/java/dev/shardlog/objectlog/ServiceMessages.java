@@ -15,9 +15,10 @@ final class ServiceMessages {
      * @param sender tells the nodes that append apart, so that they share the service's room
      * @param blocks joined blocks of any segments, each segment's in order
      * @param closed segments whose appenders have closed
+     * @param patienceMillis how long the service may hold it before it answers with what it knows
      */
     @WireName("objects.upload-blocks")
-    record UploadBlocks(long incarnation, long sender, byte[] blocks, List<SegmentId> closed)
+    record UploadBlocks(long incarnation, long sender, byte[] blocks, List<SegmentId> closed, int patienceMillis)
             implements Request<Progress> {}
 
     /**

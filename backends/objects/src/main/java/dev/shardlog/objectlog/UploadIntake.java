@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** One incarnation's open segments, and the appends that wait for an answer. */
 final class UploadIntake implements Uploader.Listener {
 
+    /** A probe may queue behind messages of this size, so each is answered at once, to show that the service is alive. */
+    private static final int RECEIPT_BYTES = 128 << 10;
+
     private static final int MAX_WAITING_BLOCKS = 1 << 20;
 
     /** What a run costs in the catalog, with room for second copies and for ended segments that wait to be packed. */
@@ -68,6 +71,11 @@ final class UploadIntake implements Uploader.Listener {
 
     long incarnation() {
         return incarnation;
+    }
+
+    /** Whether appends are queueing, so that other use of the store should wait. */
+    boolean isBehind() {
+        return uploader.freeBytes() < 2 * marginBytes;
     }
 
     boolean isStalled() {
@@ -125,7 +133,9 @@ final class UploadIntake implements Uploader.Listener {
             part.segment().stored(part.offset(), part.next());
         }
         answer();
-        parts.forEach(windows::add);
+        if (!isBehind()) {
+            parts.forEach(windows::add);
+        }
     }
 
     private void merged(SegmentId id, int runsBefore, int runsAfter, long window) {
@@ -212,12 +222,15 @@ final class UploadIntake implements Uploader.Listener {
         private final BitSet missed = new BitSet();
         private final BitSet crowded = new BitSet();
 
+        private final Duration patience;
         private boolean hasNews;
         private boolean isOver;
 
         Waiting(UploadBlocks request, int blocks, Consumer<Progress> earlyParts) {
             this.sender = request.sender();
+            this.patience = Duration.ofMillis(request.patienceMillis());
             this.bytes = request.blocks().length;
+            this.hasNews = bytes >= RECEIPT_BYTES;
             this.owners = new UploadingSegment[blocks];
             this.nextOffsets = new long[blocks];
             this.earlyParts = earlyParts;
@@ -235,8 +248,7 @@ final class UploadIntake implements Uploader.Listener {
                     hasNews = true;
                 }
             }
-            isOver = undecided.isEmpty()
-                    || loop.hasElapsed(arrivedNs, loop.timings().serviceCall());
+            isOver = undecided.isEmpty() || loop.hasElapsed(arrivedNs, patience);
             return isOver;
         }
 

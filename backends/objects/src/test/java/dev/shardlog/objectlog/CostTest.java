@@ -81,7 +81,7 @@ class CostTest {
         }
         assertThat(outage.hits()).as("attempts slow down").isBetween(10, 100);
         ServiceMessages.UploadBlocks more =
-                new ServiceMessages.UploadBlocks(scene.holder(appender).incarnation(), 0, new byte[0], List.of());
+                new ServiceMessages.UploadBlocks(scene.holder(appender).incarnation(), 0, new byte[0], List.of(), 2000);
         assertThatThrownBy(() -> scene.world.await(
                         scene.otherNode.network().call(World.addressOf("log-0"), more, Duration.ofSeconds(1))))
                 .isInstanceOfSatisfying(

@@ -178,7 +178,7 @@ class FencingTest {
                         .call(
                                 World.addressOf(sameName ? "log-0" : "log-1"),
                                 new ServiceMessages.UploadBlocks(
-                                        scene.holder(appender).incarnation(), 0, next, List.of()),
+                                        scene.holder(appender).incarnation(), 0, next, List.of(), 2000),
                                 Duration.ofSeconds(1))))
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.SEALED));

@@ -141,6 +141,31 @@ class WindowTest {
     }
 
     @Test
+    void aTakeoverDoesNotQueueBehindReadersAndTheirStaleRequestsAreNeverSent() {
+        Scene roomy = new Scene(1, ObjectTuning.DEFAULT);
+        TestAppender behind = roomy.open(0);
+        TestAppender taken = roomy.open(1);
+        roomy.write(250, behind);
+        roomy.write(1, taken);
+        roomy.services.restart("log-0");
+        assertThat(roomy.sealAndFindTail(taken)).isEqualTo(1);
+
+        SimBucket.Rule stuck =
+                roomy.bucket.hold(call -> call.verb() == Verb.GET && call.key().contains("/o-"));
+        roomy.otherNode.detach(roomy.loglet(behind).read(0, 250, 1 << 20));
+        roomy.pass(100);
+        stuck.stopMatching();
+        assertThat(roomy.millisFor(() -> roomy.assertHolds(taken, 1))).isLessThan(100);
+
+        roomy.pass(4400);
+        assertThat(roomy.requestsFor(Verb.GET, () -> {
+                    stuck.lift();
+                    roomy.pass(400);
+                }))
+                .isZero();
+    }
+
+    @Test
     void aSegmentInVeryManyWindowsAsksToEnd() {
         Loglet.Appender watched = scene.openBare(4);
         SegmentId id = new SegmentId(4, 1, 0);

@@ -213,6 +213,11 @@ public record Timings(double scale) {
         return millis(250);
     }
 
+    /** How much longer it may be silent if it was behind with its appends. */
+    public Duration busyServiceGrace() {
+        return millis(500);
+    }
+
     /** How long a service waits for another to seal a segment of its own, before it fences that one. */
     public Duration holderPatience() {
         return millis(500);
