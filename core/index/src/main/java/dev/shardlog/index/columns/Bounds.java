@@ -1,5 +1,7 @@
 package dev.shardlog.index.columns;
 
+import org.apache.lucene.util.FixedBitSet;
+
 import java.util.Arrays;
 
 /**
@@ -14,13 +16,15 @@ public final class Bounds {
     private final long[] least;
     private final long[] greatest;
     private final byte[] filled;
+    private final FixedBitSet occupied;
 
-    /** @param sparse whether one block should stand for all documents */
+    /** @param sparse whether to know of each block only that it has values, and of those only the bounds of all */
     Bounds(int maxDoc, boolean sparse) {
         this.shift = sparse ? Integer.SIZE - 1 : BLOCK_SHIFT;
         this.least = new long[(maxDoc >> shift) + 1];
         this.greatest = new long[least.length];
         this.filled = new byte[least.length];
+        this.occupied = new FixedBitSet((maxDoc >> BLOCK_SHIFT) + 1);
         Arrays.fill(least, Long.MAX_VALUE);
         Arrays.fill(greatest, Long.MIN_VALUE);
     }
@@ -38,6 +42,7 @@ public final class Bounds {
         if (count == 0) {
             filled[block] = 0;
         } else {
+            occupied.set(doc >> BLOCK_SHIFT);
             least[block] = Math.min(least[block], values[0]);
             greatest[block] = Math.max(greatest[block], values[count - 1]);
         }
@@ -45,11 +50,11 @@ public final class Bounds {
 
     /** Of the block that has this document. It is above {@link #greatest} if the block has no values. */
     public long least(int doc) {
-        return least[doc >> shift];
+        return occupied.get(doc >> BLOCK_SHIFT) ? least[doc >> shift] : Long.MAX_VALUE;
     }
 
     public long greatest(int doc) {
-        return greatest[doc >> shift];
+        return occupied.get(doc >> BLOCK_SHIFT) ? greatest[doc >> shift] : Long.MIN_VALUE;
     }
 
     /** Whether some document of the block may have no value. */
@@ -63,6 +68,6 @@ public final class Bounds {
     }
 
     long bytes() {
-        return 17L * least.length;
+        return 17L * least.length + occupied.ramBytesUsed();
     }
 }

@@ -24,10 +24,15 @@ final class Cells implements ValueSource {
     /** A read ends with the document that brings it this many values. */
     private static final int MOST_ENTRIES = 4096;
 
+    /** With more than this many of 64 documents to check, it is quicker to check them all. */
+    private static final int MANY_IN_A_WORD = 16;
+
     private final int @Nullable [] keys;
     private final Packed cells;
     private final @Nullable Packed pool;
     private final long bias;
+    private volatile long lowest = Long.MAX_VALUE;
+    private volatile long highest = Long.MIN_VALUE;
     private int keysUsed;
     private int poolUsed = 1;
 
@@ -99,12 +104,46 @@ final class Cells implements ValueSource {
             into.size = size;
             return to;
         }
-        into.size = 0;
-        int next = from;
-        for (; next < to && into.size < MOST_ENTRIES; next++) {
-            append(docs[next], cells.get(placeOf(docs[next])), into);
+        long[] found = new long[count];
+        if (keys == null) {
+            cells.gather(docs, from, count, found);
+        } else {
+            Arrays.setAll(found, i -> cells.get(placeOf(docs[from + i])));
         }
-        return next;
+        into.size = 0;
+        int done = 0;
+        for (; done < count && into.size < MOST_ENTRIES; done++) {
+            append(docs[from + done], found[done], into);
+        }
+        return from + done;
+    }
+
+    /** Whether {@link #retain} can be used. */
+    boolean isPlain() {
+        return keys == null && pool == null;
+    }
+
+    /** Clears the bits of the documents whose value is not in a range. The first bit stands for {@code base}. */
+    void retain(long[] words, int base, int count, long from, long to) {
+        long low = Math.max(from, lowest);
+        long high = Math.min(to, highest);
+        long least = low - bias;
+        long most = high - bias;
+        // Cells rise with their values, unless they wrap round between these two.
+        boolean direct = low <= high && Long.compareUnsigned(least - 1, most) < 0 && cells.fits(most);
+        for (int i = 0; i < count; i++) {
+            int doc = base + i * Long.SIZE;
+            if (direct && Long.bitCount(words[i]) > MANY_IN_A_WORD && doc <= cells.size() - Long.SIZE) {
+                words[i] &= cells.within(doc, least, most);
+                continue;
+            }
+            long failed = 0;
+            for (long left = words[i]; left != 0; left &= left - 1) {
+                long cell = cells.get(doc + Long.numberOfTrailingZeros(left));
+                failed |= left & -left & -(Ranges.beyond(cell + bias, from, to) | (cell == 0 ? 1 : 0));
+            }
+            words[i] &= ~failed;
+        }
     }
 
     private void append(int doc, long cell, Entries into) {
@@ -119,10 +158,8 @@ final class Cells implements ValueSource {
         int count = Math.clamp(pool.get((int) cell), 0, pool.size() - first);
         int size = into.size;
         into.reserve(size + count);
-        for (int i = 0; i < count; i++) {
-            into.docs[size + i] = doc;
-            into.values[size + i] = pool.get(first + i) + bias;
-        }
+        Arrays.fill(into.docs, size, size + count, doc);
+        pool.copy(first, count, bias, into.values, size);
         into.size = size + count;
     }
 
@@ -175,6 +212,12 @@ final class Cells implements ValueSource {
         if (count == 0) {
             cells.set(placeOf(doc), 0);
             return;
+        }
+        if (values[0] < lowest) {
+            lowest = values[0];
+        }
+        if (values[count - 1] > highest) {
+            highest = values[count - 1];
         }
         int place = keys == null ? doc : probe(keys, doc);
         if (keys != null && keys[place] == 0) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@link ColumnWriter} may change it, and a {@link ColumnReader} reads it.
  */
 public final class Column {
-    /** With fewer than one byte for this many documents, bounds for each block would outweigh the values. */
-    private static final int SPARSE = 2;
+    /** With less than a byte for this many documents, bounds for each block would far outweigh the values. */
+    private static final int SPARSE = 16;
 
     private final LeafReader segment;
     private final String field;

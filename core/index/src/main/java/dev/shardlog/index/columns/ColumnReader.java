@@ -44,6 +44,32 @@ public final class ColumnReader {
         }
     }
 
+    /**
+     * Clears the bits of the documents that have no value in some ranges, or returns false if it has no quick way.
+     *
+     * @param before a copy of the words, whose first bit stands for {@code base}
+     */
+    public boolean retain(long[] words, long[] before, int base, int count, Ranges ranges) {
+        Cells cells = column.cells();
+        if (!cells.isPlain() || ranges.froms().length != 1) {
+            return false;
+        }
+        cells.retain(words, base, count, ranges.froms()[0], ranges.tos()[0]);
+        for (Patch patch : undo.afterReading().reversed()) {
+            int[] changed = patch.docs();
+            for (int i = DocSet.seek(changed, 0, changed.length, base);
+                    i < changed.length && (changed[i] - base) / Long.SIZE < count;
+                    i++) {
+                int word = (changed[i] - base) / Long.SIZE;
+                long bit = 1L << changed[i];
+                boolean matches = Arrays.stream((long[]) requireNonNull(patch.values()[i]))
+                        .anyMatch(value -> ranges.covers(value, value));
+                words[word] = (words[word] & ~bit) | (matches ? before[word] & bit : 0);
+            }
+        }
+        return true;
+    }
+
     private void putBack(Patch patch, int[] docs, int from, int to) {
         int[] changed = patch.docs();
         int copied = -1;

@@ -55,6 +55,46 @@ final class Packed {
         }
     }
 
+    /** Copies some that follow each other, and adds to them. */
+    void copy(int from, int count, long plus, long[] into, int at) {
+        for (int i = 0; i < count; i++) {
+            into[at + i] = get(from + i) + plus;
+        }
+    }
+
+    /** Which of the 64 numbers from a place lie within two others, unsigned, as bits. */
+    long within(int from, long least, long most) {
+        long outside = 0;
+        switch (width) {
+            case 1 -> {
+                for (int i = Long.SIZE - 1; i >= 0; i--) {
+                    outside = outside << 1 | beyond(Byte.toUnsignedLong(bytes[from + i]), least, most);
+                }
+            }
+            case 2 -> {
+                for (int i = Long.SIZE - 1; i >= 0; i--) {
+                    outside = outside << 1 | beyond(chars[from + i], least, most);
+                }
+            }
+            case 4 -> {
+                for (int i = Long.SIZE - 1; i >= 0; i--) {
+                    outside = outside << 1 | beyond(Integer.toUnsignedLong(ints[from + i]), least, most);
+                }
+            }
+            default -> {
+                for (int i = Long.SIZE - 1; i >= 0; i--) {
+                    outside = outside << 1 | Ranges.beyond(longs[from + i], least, most);
+                }
+            }
+        }
+        return ~outside;
+    }
+
+    /** Like {@link Ranges#beyond}, for numbers that leave the sign free. */
+    private static long beyond(long number, long least, long most) {
+        return ((number - least) | (most - number)) >>> 63;
+    }
+
     /** These loops do nothing else, so that the processor waits for many cache misses at once. */
     void gather(int[] places, int from, int count, long[] into) {
         switch (width) {

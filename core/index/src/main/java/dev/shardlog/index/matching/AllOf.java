@@ -1,5 +1,8 @@
 package dev.shardlog.index.matching;
 
+import java.util.ArrayList;
+import java.util.Objects;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class AllOf extends Matcher {
     private final List<Matcher> required;
     private final List<Matcher> excluded;
+    private final Effort effort;
     private @Nullable Matcher lead;
     private long leadCost;
 
@@ -22,6 +26,7 @@ final class AllOf extends Matcher {
     private AllOf(List<Matcher> required, List<Matcher> excluded) {
         this.required = required;
         this.excluded = excluded;
+        this.effort = Collections.max(List.of(effortOf(required), effortOf(excluded)));
         required.sort(Comparator.comparing(Matcher::effort));
     }
 
@@ -41,7 +46,15 @@ final class AllOf extends Matcher {
 
     @Override
     public Effort effort() {
-        return Collections.max(List.of(effortOf(required), effortOf(excluded)));
+        return effort;
+    }
+
+    @Override
+    @Nullable
+    Matcher approximation() {
+        List<Matcher> some = new ArrayList<>();
+        required.stream().map(Matcher::approximation).filter(Objects::nonNull).forEach(some::add);
+        return some.isEmpty() ? null : of(some, List.of());
     }
 
     @Override

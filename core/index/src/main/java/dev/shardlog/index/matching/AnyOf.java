@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class AnyOf extends Matcher {
     private final List<Matcher> any;
     private final int least;
-    private int[] counts = new int[0];
 
     /** Null if they are too few. */
     static @Nullable Matcher of(List<Matcher> any, int least) {
@@ -77,23 +76,15 @@ final class AnyOf extends Matcher {
     }
 
     private void retainByCounting(Window window) throws IOException {
-        int base = window.base();
-        counts = ArrayUtil.growNoCopy(counts, window.end() - base);
+        Scores counts = window.scores();
         for (Matcher matcher : any) {
-            Window trial = window.spare().set(window);
-            matcher.retain(trial);
-            int[] docs = trial.docs();
-            for (int i = 0, size = trial.size(); i < size; i++) {
-                counts[docs[i] - base]++;
-            }
+            counts.count(matcher);
         }
         int[] docs = window.docs();
         int kept = 0;
         for (int i = 0, size = window.size(); i < size; i++) {
-            int doc = docs[i];
-            docs[kept] = doc;
-            kept += counts[doc - base] >= least ? 1 : 0;
-            counts[doc - base] = 0;
+            docs[kept] = docs[i];
+            kept += counts.sum(i) >= least ? 1 : 0;
         }
         window.truncate(kept);
     }

@@ -18,7 +18,6 @@ public record BestClause(List<Clause> any, float tieBreaker) implements Clause {
     private static final class Best extends ScoringMatcher {
         private final List<Matcher> any;
         private final float tieBreaker;
-        private final Scores parts = new Scores();
 
         Best(Matcher matching, List<Matcher> any, float tieBreaker) {
             super(matching);
@@ -32,9 +31,9 @@ public record BestClause(List<Clause> any, float tieBreaker) implements Clause {
 
         @Override
         public void score(Window matches, float[] scores) throws IOException {
-            parts.begin(matches);
+            Scores parts = matches.scores();
             for (Matcher matcher : any) {
-                parts.add(matches, matcher, false);
+                parts.add(matcher, false);
             }
             for (int i = 0, size = matches.size(); i < size; i++) {
                 scores[i] = blend(parts.greatest(i), parts.sum(i));

@@ -37,7 +37,6 @@ public record BoolClause(
     private static final class Sum extends ScoringMatcher {
         private final List<Matcher> all;
         private final int required;
-        private final Scores parts = new Scores();
 
         Sum(Matcher matching, List<Matcher> required, List<Matcher> optional) {
             super(matching);
@@ -52,9 +51,9 @@ public record BoolClause(
                 super.score(matches, scores);
                 return;
             }
-            parts.begin(matches);
+            Scores parts = matches.scores();
             for (int i = 0; i < all.size(); i++) {
-                parts.add(matches, all.get(i), i < required);
+                parts.add(all.get(i), i < required);
             }
             for (int i = 0, size = matches.size(); i < size; i++) {
                 scores[i] = (float) parts.sum(i);
@@ -72,6 +71,11 @@ public record BoolClause(
 
         @Override
         void describe(Rivals rivals) throws IOException {
+            if (all.size() == 1 && all.getFirst().approximation() == null) {
+                // Its filters may tell where it matches, as a phrase's words do.
+                super.describe(rivals);
+                return;
+            }
             for (Matcher matcher : all) {
                 matcher.describe(rivals);
             }
@@ -79,7 +83,7 @@ public record BoolClause(
 
         @Override
         public ScoreFilter rivals() throws IOException {
-            return all.size() == 1 && required == 1 ? all.getFirst().rivals() : super.rivals();
+            return all.size() == 1 && all.getFirst().approximation() != null ? all.getFirst().rivals() : super.rivals();
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +29,12 @@ public abstract class Matcher {
     public abstract void addTo(Window window) throws IOException;
 
     public abstract void retain(Window window) throws IOException;
+
+    /** A matcher of bits alone that has all its matches, if there is one. */
+    @Nullable
+    Matcher approximation() {
+        return effort() == Effort.BIT ? this : null;
+    }
 
     /** Scores a window of matches, in the order of its list. */
     public void score(Window matches, float[] scores) throws IOException {

@@ -1,5 +1,8 @@
 package dev.shardlog.index.matching;
 
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
@@ -10,18 +13,26 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.FixedBitSet;
 
-/**
- * One term of one segment, decoded.
- *
- * @param repeated the documents that have it more than once, which are few for most terms
- * @param frequencies how often each of those has it
- */
-public record Postings(DocSet docs, DocSet.Listed repeated, int[] frequencies, int mostFrequency) {
+/** One term of one segment, decoded. Any thread may call. */
+public final class Postings {
     /** A term in more than one of this many documents gets a bitset: up to four times the size, and far quicker to join. */
     private static final int FREQUENT = 128;
 
-    private static final DocSet.Listed NONE = DocSet.Listed.EMPTY;
-    private static final Postings ABSENT = new Postings(NONE, NONE, new int[0], 1);
+    private static final int[] NONE = new int[0];
+    private static final Postings ABSENT = new Postings(DocSet.Listed.EMPTY, NONE, NONE, 1);
+
+    private final DocSet docs;
+    private final int[] repeated;
+    private final int[] frequencies;
+    private final int mostFrequency;
+    private volatile @Nullable Peaks peaks;
+
+    private Postings(DocSet docs, int[] repeated, int[] frequencies, int mostFrequency) {
+        this.docs = docs;
+        this.repeated = repeated;
+        this.frequencies = frequencies;
+        this.mostFrequency = mostFrequency;
+    }
 
     static Postings load(LeafReader segment, Term term) throws IOException {
         TermsEnum terms = Terms.getTerms(segment, term.field()).iterator();
@@ -50,11 +61,39 @@ public record Postings(DocSet docs, DocSet.Listed repeated, int[] frequencies, i
             }
         }
         return repeats
-                ? new Postings(docs, new DocSet.Listed(repeated.toArray()), frequencies.toArray(), most)
-                : new Postings(docs, NONE, ABSENT.frequencies, 1);
+                ? new Postings(docs, repeated.toArray(), frequencies.toArray(), most)
+                : new Postings(docs, NONE, NONE, 1);
+    }
+
+    public DocSet docs() {
+        return docs;
+    }
+
+    /** The documents that have it more than once, which are few for most terms. */
+    int[] repeated() {
+        return repeated;
+    }
+
+    /** How often each of those has it. */
+    int[] frequencies() {
+        return frequencies;
+    }
+
+    int mostFrequency() {
+        return mostFrequency;
+    }
+
+    /** They are found when it is first scored. */
+    Peaks peaks(IOSupplier<Peaks> finder) throws IOException {
+        Peaks known = peaks;
+        if (known == null) {
+            known = finder.get();
+            peaks = known;
+        }
+        return known;
     }
 
     long bytes() {
-        return docs.bytes() + 2 * repeated.bytes();
+        return docs.bytes() + 8L * repeated.length + 4L * docs.count() / Peaks.SHARE;
     }
 }

@@ -5,13 +5,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
+import java.util.function.ToDoubleFunction;
+
 /**
- * Finds the documents that may reach a score, 64 at a time, from the most that each term can add. Such a document has a
- * term that is enough alone. Or it has as many terms as it takes of the best, one of which is <b>essential</b>: not among the
- * weakest, which all together fall short.
+ * Finds the documents that may reach a score, 64 at a time, from the most that each term can add. Outside the terms'
+ * {@link Peaks}, such a document has a term that is enough alone. Or it has as many terms as it takes of the best, one of
+ * which is <b>essential</b>: not among the weakest, which all together fall short. At a peak, it has that term and another,
+ * unless that is enough alone.
  */
 final class Rivals implements ScoreFilter {
     /** Counting further costs more than it rules out. */
@@ -20,23 +22,25 @@ final class Rivals implements ScoreFilter {
     /** Sums of floats are rounded, and a document that ties may still win. */
     private static final double MARGIN = 1 - 1e-5;
 
-    /** @param repeated the few of its documents where it can add more, up to {@code most} */
-    private record Part(Matcher docs, float usual, @Nullable Matcher repeated, float most) {}
+    /** @param peaks the few of its documents where it can add more than {@code usual}, up to {@code most} */
+    private record Part(Matcher docs, float usual, @Nullable Matcher peaks, float most) {}
 
     private final List<Part> parts = new ArrayList<>();
-    private final long[][] atLeast = new long[MOST_NEEDED][0];
     private double everywhere;
+    private double mostOfAll;
     private boolean sorted;
 
-    void add(Matcher docs, float most) {
-        add(docs, most, null, most);
+    void add(Matcher clause, float most) {
+        add(clause, most, null, most);
     }
 
-    void add(Matcher docs, float usual, @Nullable Matcher repeated, float most) {
-        if (docs.effort() != Matcher.Effort.BIT) {
+    void add(Matcher clause, float usual, @Nullable Matcher peaks, float most) {
+        Matcher docs = clause.approximation();
+        if (docs == null) {
             everywhere += most;
         } else if (most > 0) {
-            parts.add(new Part(docs, usual, repeated, most));
+            parts.add(new Part(docs, usual, peaks, most));
+            mostOfAll += most;
         }
     }
 
@@ -44,6 +48,10 @@ final class Rivals implements ScoreFilter {
     public void retain(Window window, double score) throws IOException {
         double needed = score * MARGIN - everywhere;
         if (!(needed > 0)) {
+            return;
+        }
+        if (needed > mostOfAll) {
+            window.reset(window.base(), window.end());
             return;
         }
         if (!sorted) {
@@ -55,53 +63,79 @@ final class Rivals implements ScoreFilter {
             weak++;
         }
         Window rivals = window.spare();
-        findAmongWeak(rivals, weak, needed);
+        if (weak > 1) {
+            findByCounting(rivals, weak, needed);
+        }
         for (int i = 0; i < parts.size(); i++) {
             Part part = parts.get(i);
             if (i >= weak) {
                 part.docs().addTo(rivals);
-            } else if (part.repeated() != null) {
-                part.repeated().addTo(rivals);
+            } else if (part.peaks() != null && part.most() >= needed) {
+                part.peaks().addTo(rivals);
             }
         }
         window.retain(rivals);
     }
 
-    private void findAmongWeak(Window rivals, int weak, double needed) throws IOException {
+    private void findByCounting(Window rivals, int weak, double needed) throws IOException {
         int essential = 0;
         for (double sum = 0; essential < weak && (sum += parts.get(essential).usual()) < needed; ) {
             essential++;
         }
-        if (essential == weak) {
-            return;
-        }
-        int terms = 0;
-        for (double sum = 0; sum < needed && terms < Math.min(weak, MOST_NEEDED); terms++) {
-            sum += parts.get(weak - 1 - terms).usual();
+        int terms = essential == weak ? 0 : fewestReaching(needed, weak, Part::usual);
+        int termsAtPeak = fewestReaching(needed, weak, Part::most);
+        // A document is in the nth of a list if it has n terms or more. The first list starts from an essential term.
+        Window last = rivals;
+        List<long[]> usual = new ArrayList<>();
+        List<long[]> any = new ArrayList<>();
+        for (int count = 0; count < terms + termsAtPeak; count++) {
+            last = last.spare();
+            (count < terms ? usual : any).add(last.words());
         }
         int words = rivals.wordCount();
-        for (int count = 0; count < terms; count++) {
-            atLeast[count] = ArrayUtil.growNoCopy(atLeast[count], words);
-            Arrays.fill(atLeast[count], 0, words, 0);
-        }
         for (int i = weak - 1; i >= 0; i--) {
-            Window docs = rivals.spare();
+            Window docs = last.spare();
             parts.get(i).docs().addTo(docs);
-            long[] bits = docs.words();
-            for (int count = Math.min(terms, weak - i) - 1; count > 0; count--) {
-                carry(atLeast[count - 1], bits, atLeast[count], words);
-            }
-            // The essential ones come first, so only documents that have one of them are counted at all.
-            if (i >= essential) {
-                carry(bits, bits, atLeast[0], words);
+            count(docs.words(), usual, i >= essential, weak - i, words);
+            count(docs.words(), any, true, weak - i, words);
+        }
+        Window peaks = last.spare();
+        for (int i = 0; i < weak; i++) {
+            if (parts.get(i).peaks() instanceof Matcher some) {
+                some.addTo(peaks);
             }
         }
-        System.arraycopy(atLeast[terms - 1], 0, rivals.words(), 0, words);
+        long[] found = rivals.words();
+        if (terms > 0) {
+            System.arraycopy(usual.getLast(), 0, found, 0, words);
+        }
+        carry(any.getLast(), peaks.words(), found, words);
     }
 
-    private static void carry(long[] fewer, long[] bits, long[] more, int words) {
+    /** How many of the weak parts it takes, at least. Each alone is dealt with apart, so that is two or more. */
+    private int fewestReaching(double needed, int weak, ToDoubleFunction<Part> bound) {
+        double[] bounds = new double[weak];
+        Arrays.setAll(bounds, i -> bound.applyAsDouble(parts.get(i)));
+        Arrays.sort(bounds);
+        int terms = 0;
+        for (double sum = 0; terms < 2 || (sum < needed && terms < Math.min(weak, MOST_NEEDED)); terms++) {
+            sum += bounds[weak - 1 - terms];
+        }
+        return terms;
+    }
+
+    private static void count(long[] docs, List<long[]> atLeast, boolean starts, int termsSoFar, int words) {
+        for (int count = Math.min(atLeast.size(), termsSoFar) - 1; count > 0; count--) {
+            carry(atLeast.get(count - 1), docs, atLeast.get(count), words);
+        }
+        if (starts && !atLeast.isEmpty()) {
+            carry(docs, docs, atLeast.getFirst(), words);
+        }
+    }
+
+    private static void carry(long[] fewer, long[] docs, long[] more, int words) {
         for (int i = 0; i < words; i++) {
-            more[i] |= fewer[i] & bits[i];
+            more[i] |= fewer[i] & docs[i];
         }
     }
 }

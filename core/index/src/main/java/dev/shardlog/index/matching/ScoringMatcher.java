@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 
 /** Leaves matching to another, and only scores. */
@@ -13,6 +15,11 @@ abstract class ScoringMatcher extends Matcher {
     @Override
     public final Effort effort() {
         return matching.effort();
+    }
+
+    @Override
+    final @Nullable Matcher approximation() {
+        return matching.approximation();
     }
 
     @Override

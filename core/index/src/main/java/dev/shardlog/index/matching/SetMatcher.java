@@ -5,7 +5,10 @@ import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 import dev.shardlog.index.columns.DocSet;
 
 /** Matches the documents of a set. */
-class SetMatcher extends Matcher {
+final class SetMatcher extends Matcher {
+    /** Two lists that are both longer than this meet sooner if one is turned into bits. */
+    private static final int FEW = 12;
+
     private final DocSet set;
 
     /** The part of a list that lies in the last window. */
@@ -62,7 +65,7 @@ class SetMatcher extends Matcher {
             case DocSet.Marked marked -> window.retain(marked.bits());
             case DocSet.Listed(int[] docs) -> {
                 moveTo(window, docs);
-                if (window.isMarked()) {
+                if (window.isMarked() || Math.min(window.size(), to - from) > FEW) {
                     window.retain(window.spare().set(docs, from, to));
                 } else {
                     intersect(window, docs);
@@ -76,12 +79,13 @@ class SetMatcher extends Matcher {
         int size = window.size();
         int kept = 0;
         for (int i = 0, mine = from; i < size && mine < to; ) {
-            int doc = asked[i];
-            int other = docs[mine];
-            asked[kept] = doc;
-            kept += doc == other ? 1 : 0;
-            i += doc <= other ? 1 : 0;
-            mine += other <= doc ? 1 : 0;
+            if (asked[i] < docs[mine]) {
+                i = DocSet.gallop(asked, i + 1, size, docs[mine]);
+            } else if (docs[mine] < asked[i]) {
+                mine = DocSet.gallop(docs, mine + 1, to, asked[i]);
+            } else {
+                asked[kept++] = asked[i++];
+            }
         }
         window.truncate(kept);
     }

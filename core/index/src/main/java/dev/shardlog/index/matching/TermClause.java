@@ -18,8 +18,8 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
     /** Lucene's stand-in for the length of a field that keeps none. */
     private static final long NO_NORM = 1;
 
-    /** If fewer than one in this many of a term's documents repeat it, the others get a lower bound of their own. */
-    private static final int FEW_REPEAT = 4;
+    /** A term in fewer documents of a segment is scored in them all sooner than its peaks are found. */
+    private static final int FEW = 128;
 
     private record NormsKey(String field) {}
 
@@ -47,8 +47,11 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         private final Postings postings;
         private final Similarity.SimScorer similarity;
         private final ColumnReader norms;
-        private final long leastNorm;
+        private final float best;
+        private final float usual;
+        private final @Nullable Matcher peaks;
         private int scored;
+        private int firstRepeated;
         private int nextRepeated;
 
         Scored(SearchedSegment segment, Matcher docs, Postings postings, String field, Similarity.SimScorer similarity)
@@ -64,15 +67,23 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
             this.postings = postings;
             this.similarity = similarity;
             this.norms = segment.leaf().read(lengths.column());
-            this.leastNorm = lengths.least();
+            Peaks found = postings.docs().count() < FEW
+                    ? null
+                    : postings.peaks(() -> Peaks.of(postings, norms, similarity, segment.maxDoc()));
+            this.best = found == null
+                    ? similarity.score(postings.mostFrequency(), lengths.least())
+                    : found.bestScore(found.all(), similarity);
+            this.usual = found == null ? best : found.bestScore(found.usual(), similarity);
+            this.peaks = found == null ? null : new SetMatcher(found.docs());
         }
 
         @Override
         public void score(Window matches, float[] scores) throws IOException {
             int[] docs = matches.docs();
-            int[] repeated = postings.repeated().docs();
+            int[] repeated = postings.repeated();
             scored = 0;
-            nextRepeated = DocSet.seek(repeated, 0, repeated.length, matches.base());
+            firstRepeated = DocSet.gallop(repeated, firstRepeated, repeated.length, matches.base());
+            nextRepeated = firstRepeated;
             norms.read(docs, matches.size(), lengths -> {
                 int next = nextRepeated;
                 for (int i = 0; i < lengths.size; i++) {
@@ -88,18 +99,12 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
 
         @Override
         public float bestScore() {
-            return similarity.score(postings.mostFrequency(), leastNorm);
+            return best;
         }
 
         @Override
         void describe(Rivals rivals) {
-            int repeats = postings.repeated().count();
-            if (repeats == 0 || repeats > postings.docs().count() / FEW_REPEAT) {
-                rivals.add(this, bestScore());
-            } else {
-                float once = similarity.score(1, leastNorm);
-                rivals.add(this, once, new SetMatcher(postings.repeated()), bestScore());
-            }
+            rivals.add(this, usual, peaks, best);
         }
     }
 }

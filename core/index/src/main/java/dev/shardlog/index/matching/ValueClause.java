@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.Ranges;
+
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
@@ -22,6 +24,9 @@ public record ValueClause(
     private static final int SELECTIVE = 16;
 
     private static final int SAMPLES = 64;
+
+    /** With more than this many of every 64 documents to check, they are not worth listing. */
+    private static final int DENSE = 12;
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
@@ -151,6 +156,12 @@ public record ValueClause(
         }
 
         private void check(Window window) throws IOException {
+            int words = window.wordCount();
+            if (window.isMarked()
+                    && window.size() > DENSE * words
+                    && column.retain(window.words(), window.spare().set(window).words(), window.base(), words, ranges)) {
+                return;
+            }
             int[] docs = window.docs();
             window.truncate(select(docs, window.size()));
         }

@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.Ranges;
+
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.columns.ValueSource;

@@ -1,5 +1,7 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.Ranges;
+
 import dev.shardlog.index.columns.ColumnReader;
 import java.io.IOException;
 import java.util.Arrays;

@@ -21,6 +21,7 @@ public final class Window {
     private int[] docs = new int[0];
     private int size;
     private @Nullable Window spare;
+    private @Nullable Scores scores;
 
     /** Empties it, and moves it. The base is a multiple of 64. */
     public Window reset(int newBase, int newEnd) {
@@ -37,6 +38,14 @@ public final class Window {
             spare = new Window();
         }
         return spare.reset(base, end);
+    }
+
+    /** A score of 0 for each of its documents, for one clause to add to. */
+    Scores scores() {
+        if (scores == null) {
+            scores = new Scores(this);
+        }
+        return scores.begin();
     }
 
     public int base() {

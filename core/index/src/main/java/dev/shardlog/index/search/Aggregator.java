@@ -160,23 +160,17 @@ final class Aggregator {
             // One more than is wanted tells how many documents those left out can have.
             PriorityQueue<Chosen> worstFirst = new PriorityQueue<>(order.reversed());
             boolean commonestFirst = terms.keepsCommonest();
-            long[] all = new long[1];
             shown.forEach((number, anywhere) -> {
-                int count = counts.of(number);
-                all[0] += count;
-                boolean full = worstFirst.size() > wanted;
-                if (full
-                        && commonestFirst
-                        && count < worstFirst.element().counted().documents()) {
-                    return;
-                }
-                Chosen bucket = choose(source, number, count);
-                if (!full || order.compare(bucket, worstFirst.element()) < 0) {
+                Chosen bucket = choose(source, number, counts.of(number));
+                if (worstFirst.size() <= wanted) {
                     worstFirst.add(bucket);
-                    if (full) {
-                        worstFirst.remove();
-                    }
+                    return 1;
                 }
+                if (order.compare(bucket, worstFirst.element()) < 0) {
+                    worstFirst.remove();
+                    worstFirst.add(bucket);
+                }
+                return commonestFirst ? (int) worstFirst.element().counted().documents() : 1;
             });
             // A term with no documents may still be shown, so leaving one out is an error too.
             long error = worstFirst.size() > wanted
@@ -184,7 +178,7 @@ final class Aggregator {
                     : 0;
             List<Chosen> kept = worstFirst.stream().sorted(order).toList();
             admit(kept.size());
-            long others = all[0]
+            long others = counts.sum()
                     - kept.stream()
                             .mapToLong(bucket -> bucket.counted().documents())
                             .sum();

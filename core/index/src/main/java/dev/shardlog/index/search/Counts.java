@@ -11,14 +11,16 @@ final class Counts {
     private static final int BUCKETS_PER_DOCUMENT = 16;
     private static final int SPARSE_BYTES = 32;
 
+    /** Returns the least count that it still wants to hear of. */
     interface Visitor {
-        void visit(int bucket, int count);
+        int visit(int bucket, int count);
     }
 
     private final Grouping grouping;
     private final Budget budget;
     private final @Nullable IntIntHashMap sparse;
     private int[] dense = new int[0];
+    private long sum;
 
     Counts(Grouping grouping, long documents, Budget budget) {
         this.grouping = grouping;
@@ -28,6 +30,7 @@ final class Counts {
 
     void add(Entries grouped) {
         long[] buckets = grouped.values;
+        sum += grouped.size;
         if (sparse != null) {
             int before = sparse.size();
             for (int i = 0; i < grouped.size; i++) {
@@ -53,12 +56,21 @@ final class Counts {
     }
 
     void absorb(Counts other) {
-        if (sparse != null) {
-            other.forEach(sparse::addTo);
-        } else {
-            int[] counts = withRoom();
-            other.forEach((bucket, count) -> counts[bucket] += count);
-        }
+        sum += other.sum;
+        int[] counts = sparse == null ? withRoom() : dense;
+        other.forEach((bucket, count) -> {
+            if (sparse != null) {
+                sparse.addTo(bucket, count);
+            } else {
+                counts[bucket] += count;
+            }
+            return 1;
+        });
+    }
+
+    /** Of all buckets. */
+    long sum() {
+        return sum;
     }
 
     int of(int bucket) {
@@ -70,9 +82,10 @@ final class Counts {
         if (sparse != null) {
             sparse.forEach(entry -> visitor.visit(entry.key, entry.value));
         }
-        for (int bucket = 0; bucket < dense.length; bucket++) {
-            if (dense[bucket] > 0) {
-                visitor.visit(bucket, dense[bucket]);
+        int[] counts = dense;
+        for (int bucket = 0, least = 1; bucket < counts.length; bucket++) {
+            if (counts[bucket] >= least) {
+                least = Math.max(1, visitor.visit(bucket, counts[bucket]));
             }
         }
     }

@@ -18,12 +18,16 @@ final class Sweep {
     /** With more than one document in this many to visit, it pays to rule documents out before matching them. */
     private static final int BROAD = 32;
 
+    /** A thread keeps its windows, whose arrays would cost a small search more to make than to use. */
+    private static final ThreadLocal<Window> WINDOWS = ThreadLocal.withInitial(Window::new);
+
     private final Search search;
     private final Clause query;
     private final @Nullable Clause postFilter;
     private final TopHits top;
     private final Matches matches;
-    private final Window window = new Window();
+    private final Window window = WINDOWS.get();
+    private final boolean scored;
     private final boolean scoresAll;
     private float[] scores = new float[0];
     private int span = FIRST_WINDOW;
@@ -37,7 +41,8 @@ final class Sweep {
         this.postFilter = postFilter;
         this.top = new TopHits(index, search, budget);
         this.matches = new Matches(budget::borrow);
-        this.scoresAll = search.scored() && search.trackScores() && !search.isBestFirst();
+        this.scored = search.scored();
+        this.scoresAll = scored && search.trackScores() && !search.isBestFirst();
     }
 
     void run(SearchedSegment segment) throws IOException {
@@ -63,6 +68,9 @@ final class Sweep {
             boolean rulesOutFirst = !findsAll && matcher.cost(maxDoc) > maxDoc / BROAD;
             if (rulesOutFirst) {
                 top.ruleOut(window.fill());
+                if (window.isEmpty()) {
+                    continue;
+                }
                 matcher.retain(window);
             } else {
                 matcher.addTo(window);
@@ -92,7 +100,7 @@ final class Sweep {
         if (size == 0) {
             return;
         }
-        if (search.scored()) {
+        if (scored) {
             scores = ArrayUtil.grow(scores, size);
             matcher.score(window, scores);
             for (int i = 0; scoresAll && i < size; i++) {

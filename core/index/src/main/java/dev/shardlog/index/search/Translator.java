@@ -1,12 +1,13 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.columns.Ranges;
+
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.matching.BestClause;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.ConstantClause;
 import dev.shardlog.index.matching.LuceneClause;
-import dev.shardlog.index.matching.Ranges;
 import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.ValueClause;
 import dev.shardlog.index.matching.Wanted;

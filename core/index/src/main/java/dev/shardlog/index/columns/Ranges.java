@@ -1,6 +1,5 @@
-package dev.shardlog.index.matching;
+package dev.shardlog.index.columns;
 
-import dev.shardlog.index.columns.Entries;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -18,7 +17,7 @@ public record Ranges(long[] froms, long[] tos) {
     }
 
     /** The others must all lie above these. */
-    Ranges and(Ranges higher) {
+    public Ranges and(Ranges higher) {
         return new Ranges(joined(froms, higher.froms), joined(tos, higher.tos));
     }
 
@@ -26,7 +25,7 @@ public record Ranges(long[] froms, long[] tos) {
         return LongStream.concat(Arrays.stream(first), Arrays.stream(second)).toArray();
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return froms.length == 0;
     }
 
@@ -36,14 +35,21 @@ public record Ranges(long[] froms, long[] tos) {
         return place < 0 ? ~place : place;
     }
 
-    boolean overlaps(long least, long greatest) {
+    public boolean overlaps(long least, long greatest) {
         int place = placeOf(least);
         return place < froms.length && froms[place] <= greatest;
     }
 
-    boolean covers(long least, long greatest) {
+    public boolean covers(long least, long greatest) {
         int place = placeOf(greatest);
         return place < froms.length && froms[place] <= least;
+    }
+
+    /** 1 if a value is outside a range, and otherwise 0. It has no branch, which would be mispredicted. */
+    static long beyond(long value, long from, long to) {
+        long past = value - from;
+        long width = to - from;
+        return ((~width & past) | (~(width ^ past) & (width - past))) >>> 63;
     }
 
     /** Appends the documents that have a value in some range to a list, and returns its new size. */
@@ -53,10 +59,10 @@ public record Ranges(long[] froms, long[] tos) {
         int kept = 0;
         if (froms.length == 1) {
             long from = froms[0];
-            long width = tos[0] - from + Long.MIN_VALUE;
+            long to = tos[0];
             for (int i = 0; i < entries.size; i++) {
                 docs[kept] = docs[i];
-                kept += values[i] - from + Long.MIN_VALUE <= width ? 1 : 0;
+                kept += 1 - (int) beyond(values[i], from, to);
             }
         } else {
             for (int i = 0; i < entries.size; i++) {
