@@ -1,8 +1,7 @@
 package dev.shardlog.index.columns;
 
-import org.apache.lucene.util.FixedBitSet;
-
 import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
 
 /**
  * What values each block of a column's documents has, or has ever had. They only widen, so they hold for every view. A

@@ -22,7 +22,7 @@ final class Cells implements ValueSource {
     private static final int SPARSE = 32;
 
     /** A read ends with the document that brings it this many values. */
-    private static final int MOST_ENTRIES = 4096;
+    private static final int MOST_ENTRIES = 16_384;
 
     /** With more than this many of 64 documents to check, it is quicker to check them all. */
     private static final int MANY_IN_A_WORD = 16;
@@ -90,32 +90,44 @@ final class Cells implements ValueSource {
     int read(int[] docs, int from, int to, Entries into) {
         int count = to - from;
         into.reserve(count);
-        if (keys == null && pool == null) {
-            int[] found = into.docs;
-            long[] values = into.values;
-            cells.gather(docs, from, count, values);
-            int size = 0;
-            for (int i = 0; i < count; i++) {
-                long cell = values[i];
-                found[size] = docs[from + i];
-                values[size] = cell + bias;
-                size += cell == 0 ? 0 : 1;
-            }
-            into.size = size;
-            return to;
-        }
-        long[] found = new long[count];
+        // Each step is taken for all the documents before the next, so that their cache misses overlap.
+        long[] found = into.values;
         if (keys == null) {
             cells.gather(docs, from, count, found);
         } else {
-            Arrays.setAll(found, i -> cells.get(placeOf(docs[from + i])));
+            for (int i = 0; i < count; i++) {
+                found[i] = cells.get(placeOf(docs[from + i]));
+            }
         }
+        if (pool != null) {
+            return from + readRuns(pool, docs, from, count, into);
+        }
+        int[] having = into.docs;
+        int size = 0;
+        for (int i = 0; i < count; i++) {
+            long cell = found[i];
+            having[size] = docs[from + i];
+            found[size] = cell + bias;
+            size += cell == 0 ? 0 : 1;
+        }
+        into.size = size;
+        return to;
+    }
+
+    /** Replaces some documents' cells by their values, and returns for how many. The pool's first place counts none. */
+    private int readRuns(Packed runs, int[] docs, int from, int count, Entries into) {
+        int[] starts = new int[count];
+        for (int i = 0; i < count; i++) {
+            starts[i] = (int) into.values[i];
+        }
+        long[] lengths = new long[count];
+        runs.gather(starts, 0, count, lengths);
         into.size = 0;
         int done = 0;
         for (; done < count && into.size < MOST_ENTRIES; done++) {
-            append(docs[from + done], found[done], into);
+            append(runs, docs[from + done], starts[done], lengths[done], into);
         }
-        return from + done;
+        return done;
     }
 
     /** Whether {@link #retain} can be used. */
@@ -154,12 +166,15 @@ final class Cells implements ValueSource {
             into.add(doc, cell + bias);
             return;
         }
-        int first = (int) cell + 1;
-        int count = Math.clamp(pool.get((int) cell), 0, pool.size() - first);
+        append(pool, doc, (int) cell, pool.get((int) cell), into);
+    }
+
+    private void append(Packed runs, int doc, int start, long length, Entries into) {
+        int count = Math.clamp(length, 0, runs.size() - start - 1);
         int size = into.size;
         into.reserve(size + count);
         Arrays.fill(into.docs, size, size + count, doc);
-        pool.copy(first, count, bias, into.values, size);
+        runs.copy(start + 1, count, bias, into.values, size);
         into.size = size + count;
     }
 

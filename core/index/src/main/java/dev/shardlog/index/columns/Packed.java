@@ -67,23 +67,23 @@ final class Packed {
         long outside = 0;
         switch (width) {
             case 1 -> {
-                for (int i = Long.SIZE - 1; i >= 0; i--) {
-                    outside = outside << 1 | beyond(Byte.toUnsignedLong(bytes[from + i]), least, most);
+                for (int i = 0; i < Long.SIZE; i++) {
+                    outside |= beyond(Byte.toUnsignedLong(bytes[from + i]), least, most) << i;
                 }
             }
             case 2 -> {
-                for (int i = Long.SIZE - 1; i >= 0; i--) {
-                    outside = outside << 1 | beyond(chars[from + i], least, most);
+                for (int i = 0; i < Long.SIZE; i++) {
+                    outside |= beyond(chars[from + i], least, most) << i;
                 }
             }
             case 4 -> {
-                for (int i = Long.SIZE - 1; i >= 0; i--) {
-                    outside = outside << 1 | beyond(Integer.toUnsignedLong(ints[from + i]), least, most);
+                for (int i = 0; i < Long.SIZE; i++) {
+                    outside |= beyond(Integer.toUnsignedLong(ints[from + i]), least, most) << i;
                 }
             }
             default -> {
-                for (int i = Long.SIZE - 1; i >= 0; i--) {
-                    outside = outside << 1 | Ranges.beyond(longs[from + i], least, most);
+                for (int i = 0; i < Long.SIZE; i++) {
+                    outside |= Ranges.beyond(longs[from + i], least, most) << i;
                 }
             }
         }

@@ -1,14 +1,13 @@
 package dev.shardlog.index.matching;
 
-import java.util.ArrayList;
-import java.util.Objects;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Matches what all of some match, and none of some others. The cheapest leads, and the rest narrow what it finds. */

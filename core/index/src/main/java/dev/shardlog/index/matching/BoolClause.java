@@ -83,7 +83,9 @@ public record BoolClause(
 
         @Override
         public ScoreFilter rivals() throws IOException {
-            return all.size() == 1 && all.getFirst().approximation() != null ? all.getFirst().rivals() : super.rivals();
+            return all.size() == 1 && all.getFirst().approximation() != null
+                    ? all.getFirst().rivals()
+                    : super.rivals();
         }
     }
 }

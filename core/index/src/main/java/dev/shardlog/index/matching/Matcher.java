@@ -1,10 +1,9 @@
 package dev.shardlog.index.matching;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's pass of a clause over a segment. Windows come in rising order, and each may be asked about several times.

@@ -1,8 +1,5 @@
 package dev.shardlog.index.matching;
 
-import org.apache.lucene.util.IOSupplier;
-import org.jspecify.annotations.Nullable;
-
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
@@ -12,6 +9,8 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One term of one segment, decoded. Any thread may call. */
 public final class Postings {

@@ -5,9 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the documents that may reach a score, 64 at a time, from the most that each term can add. Outside the terms'
@@ -101,7 +100,8 @@ final class Rivals implements ScoreFilter {
         }
         Window peaks = last.spare();
         for (int i = 0; i < weak; i++) {
-            if (parts.get(i).peaks() instanceof Matcher some) {
+            Matcher some = parts.get(i).peaks();
+            if (some != null) {
                 some.addTo(peaks);
             }
         }

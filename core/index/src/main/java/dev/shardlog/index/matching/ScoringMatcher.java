@@ -1,8 +1,7 @@
 package dev.shardlog.index.matching;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Leaves matching to another, and only scores. */
 abstract class ScoringMatcher extends Matcher {

@@ -1,10 +1,9 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.Ranges;
-
 import dev.shardlog.index.columns.Bounds;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
+import dev.shardlog.index.columns.Ranges;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -159,7 +158,8 @@ public record ValueClause(
             int words = window.wordCount();
             if (window.isMarked()
                     && window.size() > DENSE * words
-                    && column.retain(window.words(), window.spare().set(window).words(), window.base(), words, ranges)) {
+                    && column.retain(
+                            window.words(), window.spare().set(window).words(), window.base(), words, ranges)) {
                 return;
             }
             int[] docs = window.docs();

@@ -1,9 +1,8 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.Ranges;
-
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.Entries;
+import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.columns.ValueSource;
 import java.io.IOException;
 import java.util.Arrays;

@@ -1,8 +1,7 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.Ranges;
-
 import dev.shardlog.index.columns.ColumnReader;
+import dev.shardlog.index.columns.Ranges;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;

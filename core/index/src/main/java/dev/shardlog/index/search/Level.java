@@ -27,6 +27,11 @@ interface Level {
     /** No document in the block of 64 that starts at this one has a higher rank, or else a lower one. */
     long bound(int doc, boolean highest) throws IOException;
 
+    /** Whether all blocks have the same bounds. */
+    default boolean isUniform() {
+        return false;
+    }
+
     static Level ofScores(Matcher matcher) {
         return new Level() {
             private float best = -1;
@@ -46,6 +51,11 @@ interface Level {
             @Override
             public Key keyOf(int doc, float score) {
                 return Key.ofReal(score);
+            }
+
+            @Override
+            public boolean isUniform() {
+                return true;
             }
 
             @Override

@@ -1,11 +1,10 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.columns.Ranges;
-
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
+import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.index.matching.Wanted;
 import dev.shardlog.index.store.Schema;

@@ -174,8 +174,8 @@ final class TopHits {
             Level level = level(depth);
             long flip = flipOf(depth);
             long limit = rankOf(depth, last);
-            boolean anyTied = false;
-            for (int i = 0, count = window.wordCount(); i < count; i++) {
+            boolean anyTied = level.isUniform() && (level.bound(window.base(), flip != 0) ^ flip) == limit;
+            for (int i = 0, count = anyTied ? 0 : window.wordCount(); i < count; i++) {
                 if (undecided[i] != 0) {
                     long best = level.bound(window.base() + i * Long.SIZE, flip != 0) ^ flip;
                     words[i] = best > limit ? 0 : words[i];

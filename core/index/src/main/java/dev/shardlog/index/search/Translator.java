@@ -1,8 +1,7 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.columns.Ranges;
-
 import dev.shardlog.index.columns.Column;
+import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.matching.BestClause;
 import dev.shardlog.index.matching.BoolClause;
 import dev.shardlog.index.matching.Clause;
