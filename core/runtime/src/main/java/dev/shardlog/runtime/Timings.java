@@ -67,7 +67,7 @@ public record Timings(double scale) {
         return millis(140);
     }
 
-    /** The silence after which a writer or an object-log service is judged down, if its heartbeats have been steady. */
+    /** The silence after which a writer is judged down, if its heartbeats have been steady. */
     public Duration steadySilence() {
         return millis(400);
     }

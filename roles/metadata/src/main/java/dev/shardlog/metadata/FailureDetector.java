@@ -127,8 +127,8 @@ final class FailureDetector {
         if (widespread || !loop.hasBeenAwake(watch.upSinceNs(), timings.settling())) {
             return timings.patientSilence().toNanos();
         }
-        // Writes wait for as long as one of these is silent. The other roles have replicas that answer meanwhile.
-        boolean urgent = member.role() == Role.WRITER || member.role() == Role.OBJECT_LOG;
+        // Writes wait for as long as a writer is silent. Those who call the other roles go elsewhere without a verdict.
+        boolean urgent = member.role() == Role.WRITER;
         return Math.clamp(
                 UNUSUAL * watch.longestGapNs(),
                 (urgent ? timings.steadySilence() : timings.nodeSilence()).toNanos(),
