@@ -14,12 +14,12 @@ final class Lapses {
 
     private final Loop loop;
     private final Runnable onLapse;
-    private long awakeNs;
+    private long pausedNs;
 
     Lapses(Loop loop, Registry registry, String self, Runnable onLapse) {
         this.loop = loop;
         this.onLapse = onLapse;
-        this.awakeNs = loop.nowNs();
+        this.pausedNs = loop.pausedNs();
         loop.every(TICK, this::checkForPause);
         registry.onChange(() -> {
             // One that is leaving is never called up.
@@ -33,11 +33,12 @@ final class Lapses {
 
     /** A request that was queued during a pause may come before the next tick. */
     void checkForPause() {
-        if (loop.hasElapsed(awakeNs, loop.timings().nodeSilence())) {
+        if (loop.pausedNs() - pausedNs
+                >= loop.timings().nodeSilence().minus(TICK).toNanos()) {
             onLapse.run();
             // The appends that were queued may be the first of their segments.
             loop.schedule(TICK, onLapse);
         }
-        awakeNs = loop.nowNs();
+        pausedNs = loop.pausedNs();
     }
 }

@@ -54,6 +54,11 @@ public interface Loop extends Executor {
         return nowNs() - sinceNs >= period.toNanos();
     }
 
+    /** Grows by the time that this loop does not run. Only differences mean anything. */
+    default long pausedNs() {
+        return nowNs() - awakeNs();
+    }
+
     /** Whether this loop has run for {@code period} since a reading of {@link #awakeNs}. */
     default boolean hasBeenAwake(long sinceAwakeNs, Duration period) {
         return awakeNs() - sinceAwakeNs >= period.toNanos();

@@ -30,19 +30,42 @@ class AppendDeadlineTest {
     private final FakeCluster cluster = new FakeCluster(node);
     private final Arrivals arrivals = new Arrivals(node);
 
+    private WriteEndpoints endpoints = new WriteEndpoints(node, cluster, cluster, new Offload(node));
+
     AppendDeadlineTest() {
         cluster.create(0);
+        var _ = endpoints.append(call("{}"));
+        world.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void aNodeThatHasJustStartedLeavesMoreTimeForItsAnswer() {
+        endpoints = new WriteEndpoints(node, cluster, cluster, new Offload(node));
+        world.await(append());
+        assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(900), Duration.ofMillis(1000));
+
+        stallFor(Duration.ofSeconds(20));
+        world.runFor(Duration.ofSeconds(1));
+        world.await(append());
+        assertThat(cluster.lastPatience).as("a stall warms nothing").isLessThanOrEqualTo(Duration.ofMillis(1000));
+
+        world.runFor(Duration.ofSeconds(9));
+        world.await(append());
+        assertThat(cluster.lastPatience).isGreaterThan(Duration.ofMillis(1750));
     }
 
     private CompletableFuture<Reply> append() {
-        return new WriteEndpoints(node, cluster, cluster, new Offload(node))
-                .append(new ApiCall(
-                        Principal.CLUSTER,
-                        Map.of("{index}", "things"),
-                        Map.of(),
-                        EmptyHttpHeaders.INSTANCE,
-                        LARGE.getBytes(UTF_8),
-                        arrivals.estimateNs()));
+        return endpoints.append(call(LARGE));
+    }
+
+    private ApiCall call(String body) {
+        return new ApiCall(
+                Principal.CLUSTER,
+                Map.of("{index}", "things"),
+                Map.of(),
+                EmptyHttpHeaders.INSTANCE,
+                body.getBytes(UTF_8),
+                arrivals.estimateNs());
     }
 
     private void stallFor(Duration stall) {

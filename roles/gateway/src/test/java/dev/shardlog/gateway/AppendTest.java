@@ -75,7 +75,7 @@ class AppendTest {
         assertThat(logged).extracting(Write::op).containsExactly(Op.UPSERT, Op.ADD, Op.DELETE);
         assertThat(logged.getFirst().doc()).isEqualTo(bytes(exact));
         assertThat(served.<Duration>look(cluster -> cluster.lastPatience))
-                .isBetween(Duration.ofSeconds(1), Duration.ofMillis(1900));
+                .isBetween(Duration.ofMillis(200), Duration.ofSeconds(1));
     }
 
     @Test

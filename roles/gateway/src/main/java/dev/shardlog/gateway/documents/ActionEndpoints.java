@@ -12,7 +12,7 @@ import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
-import dev.shardlog.gateway.log.WriteEndpoints;
+import dev.shardlog.gateway.log.WriteDeadlines;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
@@ -46,6 +46,7 @@ public final class ActionEndpoints {
     private final DocumentClient documents;
     private final ActionWriter writer;
     private final Offload offload;
+    private final WriteDeadlines deadlines;
 
     public ActionEndpoints(
             Loop loop, Metadata metadata, ClusterCalls cluster, DocumentClient documents, Offload offload) {
@@ -54,6 +55,7 @@ public final class ActionEndpoints {
         this.documents = documents;
         this.writer = new ActionWriter(loop, metadata::nowMicros, cluster, documents, offload);
         this.offload = offload;
+        this.deadlines = new WriteDeadlines(loop);
     }
 
     public void addTo(RouteTable routes) {
@@ -168,7 +170,7 @@ public final class ActionEndpoints {
             throw Failure.invalid("'refresh' must be true, false or wait_for, not '" + refresh + "'");
         }
         IdempotencyKey key = IdempotencyKey.of(call.header(IdempotencyKey.HEADER));
-        long usualNs = call.arrivedNs() + (key == null ? UNKEYED_TIMEOUT : WriteEndpoints.PATIENCE).toNanos();
+        long usualNs = key == null ? call.arrivedNs() + UNKEYED_TIMEOUT.toNanos() : deadlines.after(call.arrivedNs());
         // The arrival is a cautious estimate, which could use up all of a caller's own short timeout.
         long deadlineNs = call.query().containsKey("timeout")
                 ? loop.nowNs() + call.duration("timeout", LONGEST_TIMEOUT).toNanos()

@@ -20,27 +20,30 @@ public final class Arrivals {
 
     private final Loop loop;
 
-    /** The ticks that are remembered. */
-    private final Deque<Long> ticksNs = new ArrayDeque<>();
+    private record Reading(long atNs, long pausedNs) {}
 
-    /** The tick before those. */
-    private long sinceNs;
+    private final Deque<Reading> remembered = new ArrayDeque<>();
+
+    /** The reading before those. */
+    private Reading before;
 
     public Arrivals(Loop loop) {
         this.loop = loop;
-        this.sinceNs = loop.nowNs();
+        this.before = read();
         loop.every(TICK, () -> {
-            ticksNs.addLast(loop.nowNs());
-            while (!ticksNs.isEmpty() && loop.hasElapsed(ticksNs.getFirst(), MEMORY)) {
-                sinceNs = ticksNs.removeFirst();
+            remembered.addLast(read());
+            while (loop.hasElapsed(remembered.getFirst().atNs(), MEMORY) && remembered.size() > 1) {
+                before = remembered.removeFirst();
             }
         });
     }
 
-    /** For a request that is being read: now, less the time that the recent ticks have lost. */
+    private Reading read() {
+        return new Reading(loop.nowNs(), loop.pausedNs());
+    }
+
+    /** For a request that is being read: now, less the time that the loop has lately lost. */
     public long estimateNs() {
-        long nowNs = loop.nowNs();
-        long lostNs = nowNs - sinceNs - (ticksNs.size() + 1) * TICK.toNanos();
-        return nowNs - Math.clamp(lostNs, 0, LONGEST.toNanos());
+        return loop.nowNs() - Math.clamp(loop.pausedNs() - before.pausedNs(), 0, LONGEST.toNanos());
     }
 }

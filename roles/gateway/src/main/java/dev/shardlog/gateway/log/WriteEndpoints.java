@@ -14,28 +14,26 @@ import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Exactly-once writes. The producer and its sequence come from the caller, so a resend may go to any node. */
 public final class WriteEndpoints {
-    /** A write is acknowledged or refused within 2 s; this leaves time for the answer to travel. */
-    public static final Duration PATIENCE = Duration.ofMillis(1800);
-
     private static final int ACK_BYTES = 64;
 
     private final Loop loop;
     private final Metadata metadata;
     private final ClusterCalls cluster;
     private final Offload offload;
+    private final WriteDeadlines deadlines;
 
     public WriteEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, Offload offload) {
         this.loop = loop;
         this.metadata = metadata;
         this.cluster = cluster;
         this.offload = offload;
+        this.deadlines = new WriteDeadlines(loop);
     }
 
     public CompletableFuture<Reply> newProducer(ApiCall call) {
@@ -46,7 +44,7 @@ public final class WriteEndpoints {
     @SuppressWarnings("FutureReturnValueIgnored") // The second stage unwraps the inner future.
     public CompletableFuture<Reply> append(ApiCall call) {
         String index = call.index();
-        long deadlineNs = call.arrivedNs() + PATIENCE.toNanos();
+        long deadlineNs = deadlines.after(call.arrivedNs());
         return offload.run(call.body().length, () -> {
                     requireTimeLeft(deadlineNs);
                     AppendRequest request = AppendRequest.parse(index, call.body());
