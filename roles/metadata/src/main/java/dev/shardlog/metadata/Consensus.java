@@ -129,6 +129,9 @@ final class Consensus {
         Address now = named == null ? null : (Address) named.getId();
         if (!Objects.equals(now, leader)) {
             leader = now;
+            if (self.equals(now)) {
+                LOG.info("{} leads the metadata store in term {}", self, term());
+            }
             forwarder.leaderChanged();
         }
     }
@@ -153,9 +156,11 @@ final class Consensus {
         return leader;
     }
 
-    /** Passes a request on to the {@link #leader}, which must be another member. */
+    /** Passes a request on to the {@link #leader}, if that is another member. */
     <R> CompletableFuture<R> forward(Request<R> request) {
-        return forwarder.forward(Objects.requireNonNull(leader), request);
+        return leader == null || leader.equals(self)
+                ? failedFuture(Failure.retryable("the leader changed meanwhile"))
+                : forwarder.forward(leader, request);
     }
 
     int term() {

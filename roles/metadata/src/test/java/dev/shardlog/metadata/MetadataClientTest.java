@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.FetchState;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
@@ -19,6 +20,7 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimNode;
@@ -104,6 +106,19 @@ final class MetadataClientTest {
         rig.nodes[rig.leader()].pause();
         assertThat(millisFor(() -> client.commit(new MemberCommand.Fence(1)))).isLessThan(1200);
         assertThat(millisFor(client::sync)).isLessThan(5);
+    }
+
+    @Test
+    void followersOutliveReadsThatTheyHadTakenForALeaderThatIsGone() {
+        List<Address> followers = List.of(rig.addresses.get(rig.follower(1)), rig.addresses.get(rig.follower(2)));
+        node.every(
+                Duration.ofNanos(300_000),
+                () -> followers.forEach(follower -> node.detach(node.network()
+                        .call(follower, new SyncState(MetadataProtocol.VERSION_ONLY), Duration.ofSeconds(1)))));
+        rig.nodes[rig.leader()].kill();
+
+        rig.write(client, 0, 1);
+        assertThat(rig.written()).isEqualTo(1);
     }
 
     @Test

@@ -10,7 +10,7 @@ public final class WriteDeadlines {
     private static final Duration PATIENCE = Duration.ofMillis(1800);
 
     /** A node that has just started runs code for the first time, on cores that it shares with its compilers. */
-    private static final Duration PATIENCE_WHILE_COLD = Duration.ofMillis(1000);
+    private static final Duration PATIENCE_WHILE_COLD = Duration.ofSeconds(1);
 
     /** Counted from the first write, and only while the loop runs, so it lasts longer on a node that is short of CPU. */
     private static final Duration COLD_FOR = Duration.ofSeconds(10);
