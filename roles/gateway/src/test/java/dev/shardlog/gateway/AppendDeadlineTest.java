@@ -42,12 +42,12 @@ class AppendDeadlineTest {
     void aNodeThatHasJustStartedLeavesMoreTimeForItsAnswer() {
         endpoints = new WriteEndpoints(node, cluster, cluster, new Offload(node));
         world.await(append());
-        assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(900), Duration.ofMillis(1000));
+        assertThat(cluster.lastPatience).isBetween(Duration.ofMillis(900), Duration.ofSeconds(1));
 
         stallFor(Duration.ofSeconds(20));
         world.runFor(Duration.ofSeconds(1));
         world.await(append());
-        assertThat(cluster.lastPatience).as("a stall warms nothing").isLessThanOrEqualTo(Duration.ofMillis(1000));
+        assertThat(cluster.lastPatience).as("a stall warms nothing").isLessThanOrEqualTo(Duration.ofSeconds(1));
 
         world.runFor(Duration.ofSeconds(9));
         world.await(append());

@@ -20,7 +20,6 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimNode;
@@ -110,15 +109,18 @@ final class MetadataClientTest {
 
     @Test
     void followersOutliveReadsThatTheyHadTakenForALeaderThatIsGone() {
-        List<Address> followers = List.of(rig.addresses.get(rig.follower(1)), rig.addresses.get(rig.follower(2)));
         node.every(
                 Duration.ofNanos(300_000),
-                () -> followers.forEach(follower -> node.detach(node.network()
-                        .call(follower, new SyncState(MetadataProtocol.VERSION_ONLY), Duration.ofSeconds(1)))));
-        rig.nodes[rig.leader()].kill();
-
-        rig.write(client, 0, 1);
-        assertThat(rig.written()).isEqualTo(1);
+                () -> rig.addresses.forEach(member -> node.detach(node.network()
+                        .call(member, new SyncState(MetadataProtocol.VERSION_ONLY), Duration.ofSeconds(1)))));
+        for (int round = 0; round < 5; round++) {
+            rig.runMillis(200);
+            SimNode leader = rig.nodes[rig.leader()];
+            leader.pause();
+            rig.write(client, round, round + 1);
+            leader.resume();
+        }
+        assertThat(rig.written()).isEqualTo(5);
     }
 
     @Test
