@@ -4,12 +4,6 @@ import dev.shardlog.runtime.Failure;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.time.DateTimeException;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the text of a JSON scalar as a field's type. Every number and date becomes a long with the same order, so one
@@ -17,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Values {
     private static final int MAX_DIGITS = 1000;
-    private static final Pattern DATE = Pattern.compile("(\\d{4})(?:-(\\d\\d)(?:-(\\d\\d)"
-            + "(?:T(\\d\\d)(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?)?(Z|[+-]\\d\\d(?::?\\d\\d)?)?)?)?)?");
 
     private Values() {}
 
@@ -60,8 +52,7 @@ public final class Values {
 
     /** Whether dynamic mapping takes this string for a date. */
     public static boolean looksLikeDate(String text) {
-        Matcher parts = DATE.matcher(text);
-        return parts.matches() && parts.group(2) != null && calendarMillis(parts, false) != null;
+        return text.length() > "2026".length() && IsoDate.millis(text, false) != null;
     }
 
     /** An exact number, of a size that keeps arithmetic on it cheap. Space around it is ignored. */
@@ -107,8 +98,7 @@ public final class Values {
     }
 
     private static long millis(String path, String text, boolean roundUp) {
-        Matcher parts = DATE.matcher(text);
-        Long millis = parts.matches() ? calendarMillis(parts, roundUp) : null;
+        Long millis = IsoDate.millis(text, roundUp);
         if (millis != null) {
             return millis;
         }
@@ -116,29 +106,6 @@ public final class Values {
             throw misfit(path, "date (ISO 8601, or milliseconds since 1970; date math is not supported)", text);
         }
         return whole(path, FieldType.DATE, text, Long.MAX_VALUE);
-    }
-
-    /** Rounding up fills the missing parts of the time of day with their last values. */
-    private static @Nullable Long calendarMillis(Matcher parts, boolean roundUp) {
-        String fraction = parts.group(7) != null ? parts.group(7) + "00" : roundUp ? "999" : "000";
-        try {
-            return LocalDateTime.of(
-                            part(parts, 1, 0),
-                            part(parts, 2, 1),
-                            part(parts, 3, 1),
-                            part(parts, 4, roundUp ? 23 : 0),
-                            part(parts, 5, roundUp ? 59 : 0),
-                            part(parts, 6, roundUp ? 59 : 0),
-                            Integer.parseInt(fraction.substring(0, 3)) * 1_000_000)
-                    .toInstant(parts.group(8) == null ? ZoneOffset.UTC : ZoneOffset.of(parts.group(8)))
-                    .toEpochMilli();
-        } catch (DateTimeException noSuchDay) {
-            return null;
-        }
-    }
-
-    private static int part(Matcher parts, int group, int otherwise) {
-        return parts.group(group) == null ? otherwise : Integer.parseInt(parts.group(group));
     }
 
     static Failure misfit(String path, String expected, String text) {

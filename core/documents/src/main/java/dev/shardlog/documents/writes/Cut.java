@@ -8,6 +8,7 @@ import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Bytes;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source in two parts, from which it can be joined again byte for byte. Its <b>text</b> is the values that can change
@@ -48,8 +49,7 @@ public final class Cut {
     public static Cut of(Mapping mapping, byte[] source) {
         Cut cut = new Cut(source);
         JsonSpans.forEachScalar(source, (path, start, end) -> {
-            Field field = mapping.fields().get(path);
-            if (field == null || !field.isLive() || (end - start >= LONG_STRING_BYTES && isOnlyStored(field))) {
+            if (isText(mapping.fields().get(path), end - start)) {
                 cut.add(path, start, end);
             }
         });
@@ -61,6 +61,18 @@ public final class Cut {
         Cut cut = new Cut(source);
         cut.add("", 0, source.length);
         return cut;
+    }
+
+    /** Whether a patch that fits the mapping would bring any text. */
+    static boolean hasText(Mapping mapping, byte[] patch) {
+        boolean[] found = {JsonSpans.indexOf(patch, 0, MARK) >= 0};
+        JsonSpans.forEachScalar(
+                patch, (path, start, end) -> found[0] |= isText(mapping.fields().get(path), end - start));
+        return found[0];
+    }
+
+    private static boolean isText(@Nullable Field field, int bytes) {
+        return field == null || !field.isLive() || (bytes >= LONG_STRING_BYTES && isOnlyStored(field));
     }
 
     private static boolean isOnlyStored(Field field) {

@@ -8,7 +8,6 @@ import dev.shardlog.documents.values.Values;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Failure;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import tools.jackson.core.JsonParser;
@@ -65,12 +64,9 @@ public final class DocumentWalker {
         return walk(new DocumentWalker(mapping, sink, APPLIED), document);
     }
 
-    /** Like {@link #walk(Mapping, byte[], Sink)}, for the values of one field. */
-    static void walk(Mapping mapping, String path, Field field, List<String> values, Sink sink) {
-        DocumentWalker walker = new DocumentWalker(mapping, sink, APPLIED);
-        for (String value : values) {
-            walker.scalar(path, field, () -> value);
-        }
+    /** For giving a sink single values of a document that has been applied. */
+    static DocumentWalker ofApplied(Mapping mapping, Sink sink) {
+        return new DocumentWalker(mapping, sink, APPLIED);
     }
 
     private static Map<String, Field> walk(DocumentWalker walker, byte[] document) {
@@ -109,13 +105,22 @@ public final class DocumentWalker {
                     // No type takes a decimal beyond a double, or it would make its field text.
                     var _ = Values.number(path, FieldType.DOUBLE, parser.getString());
                 }
-                if (field != null) {
+                if (field != null && DISCARD.equals(sink) && isPlainText(field)) {
+                    // This finds what is wrong with a string, without making one.
+                    parser.finishToken();
+                } else if (field != null) {
                     scalar(path, field, parser::getString);
                 } else {
                     unmapped(path, parser);
                 }
             }
         }
+    }
+
+    private static boolean isPlainText(Field field) {
+        return field.type() == FieldType.TEXT
+                && field.indexed()
+                && field.fields().isEmpty();
     }
 
     /** Another replica's mapping may have any type here, so values that share no other type make the field text. */
@@ -165,7 +170,7 @@ public final class DocumentWalker {
         };
     }
 
-    private void scalar(String path, Field field, Supplier<String> value) {
+    void scalar(String path, Field field, Supplier<String> value) {
         switch (field.type()) {
             case OBJECT -> throw Failure.invalid("[" + path + "] needs an object");
             case TEXT -> {

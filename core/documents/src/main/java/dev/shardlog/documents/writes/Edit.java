@@ -55,7 +55,7 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         return edit.source != null
                         && edit.missing.isEmpty()
                         && edit.source.length + old.textBytes() <= Limits.DOCUMENT_BYTES
-                        && Cut.of(mapping, record.write().doc()).textBytes() == 0
+                        && !Cut.hasText(mapping, record.write().doc())
                         && Cut.placeholders(edit.source) == Cut.placeholders(before)
                 ? edit.source
                 : null;

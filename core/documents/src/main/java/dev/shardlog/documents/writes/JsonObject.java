@@ -3,7 +3,6 @@ package dev.shardlog.documents.writes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.documents.values.Values;
-import dev.shardlog.documents.writes.JsonSpans.Span;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Codecs;
 import dev.shardlog.runtime.Failure;
@@ -11,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -27,7 +25,7 @@ final class JsonObject {
     static final JsonFactory JSON = Codecs.strictJson(Limits.DOCUMENT_DEPTH);
 
     private final byte[] bytes;
-    private final Map<String, Span> members;
+    private final Members members;
 
     /** @param bytes one object that a {@link DocumentWalker} has accepted, or that was made here from such objects */
     public JsonObject(byte[] bytes) {
@@ -76,24 +74,23 @@ final class JsonObject {
     }
 
     void forEach(MemberReader reader) {
-        members.forEach((name, span) ->
-                reader.read(name, Arrays.copyOfRange(bytes, span.start(), span.valueStart()), value(span)));
+        for (int member = 0; member < members.size(); member++) {
+            byte[] key = Arrays.copyOfRange(bytes, members.start(member), members.valueStart(member));
+            reader.read(members.name(member), key, members.value(member));
+        }
     }
 
     /** Whether a dotted name, here or in the patch, could make {@link #merge} give one value two keys. */
     boolean needsPaths(JsonObject patch) {
+        if (patch.members.hasDottedName()) {
+            return true;
+        }
         boolean firstObject = true;
-        for (Map.Entry<String, Span> member : patch.members.entrySet()) {
-            if (member.getKey().contains(".")) {
-                return true;
-            }
-            if (member.getValue().kind() == JsonToken.START_OBJECT) {
-                Span old = members.get(member.getKey());
-                if ((firstObject && members.keySet().stream().anyMatch(name -> name.contains(".")))
-                        || (old != null
-                                && old.kind() == JsonToken.START_OBJECT
-                                && new JsonObject(value(old))
-                                        .needsPaths(new JsonObject(patch.value(member.getValue()))))) {
+        for (int change = 0; change < patch.members.size(); change++) {
+            if (patch.members.isObject(change)) {
+                int old = members.find(patch.members, change);
+                if ((firstObject && members.hasDottedName())
+                        || (old >= 0 && members.isObject(old) && inner(old).needsPaths(patch.inner(change)))) {
                     return true;
                 }
                 firstObject = false;
@@ -104,62 +101,77 @@ final class JsonObject {
 
     /** This object with the patch's members in it. Where both have an object, those are merged in turn. */
     public byte[] merge(JsonObject patch) {
+        Members changes = patch.members;
         ByteBuffer out = ByteBuffer.allocate(bytes.length + patch.bytes.length).put((byte) '{');
-        members.forEach((name, old) -> {
-            Span change = patch.members.get(name);
-            separate(out).put(bytes, old.start(), (change == null ? old.end() : old.valueStart()) - old.start());
-            if (change != null) {
-                boolean nested = old.kind() == JsonToken.START_OBJECT && change.kind() == JsonToken.START_OBJECT;
-                out.put(
-                        nested
-                                ? new JsonObject(value(old)).merge(new JsonObject(patch.value(change)))
-                                : patch.value(change));
+        int merged = 0;
+        for (int old = 0; old < members.size(); old++) {
+            int change = merged == changes.size() ? -1 : changes.find(members, old);
+            put(separate(out), members.start(old), change < 0 ? members.end(old) : members.valueStart(old));
+            if (change >= 0 && members.isObject(old) && changes.isObject(change)) {
+                out.put(inner(old).merge(patch.inner(change)));
+            } else if (change >= 0) {
+                patch.put(out, changes.valueStart(change), changes.end(change));
             }
-        });
-        patch.members.forEach((name, added) -> {
-            if (!members.containsKey(name)) {
-                separate(out).put(patch.bytes, added.start(), added.end() - added.start());
+            merged += change < 0 ? 0 : 1;
+        }
+        for (int change = 0; merged < changes.size() && change < changes.size(); change++) {
+            if (members.find(changes, change) < 0) {
+                patch.put(separate(out), changes.start(change), changes.end(change));
             }
-        });
+        }
         return Arrays.copyOf(out.put((byte) '}').array(), out.position());
     }
 
     /** Whether {@link #merge} would change no value, however the two spell it. */
     public boolean holds(JsonObject patch) {
-        for (Map.Entry<String, Span> member : patch.members.entrySet()) {
-            Span old = members.get(member.getKey());
-            if (old == null || !holds(old, patch, member.getValue())) {
+        for (int change = 0; change < patch.members.size(); change++) {
+            int old = members.find(patch.members, change);
+            if (old < 0 || !holds(old, patch, change)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean holds(Span old, JsonObject patch, Span change) {
-        if (Arrays.equals(bytes, old.valueStart(), old.end(), patch.bytes, change.valueStart(), change.end())) {
+    private boolean holds(int old, JsonObject patch, int change) {
+        if (members.hasValueOf(old, patch.members, change)) {
             return true;
         }
-        if (old.kind() == JsonToken.START_OBJECT && change.kind() == JsonToken.START_OBJECT) {
-            return new JsonObject(value(old)).holds(new JsonObject(patch.value(change)));
+        if (members.isObject(old) && patch.members.isObject(change)) {
+            return inner(old).holds(patch.inner(change));
         }
-        return old.kind() == change.kind()
-                && old.kind() != JsonToken.VALUE_NUMBER_INT
-                && JsonValues.areEqual(value(old), patch.value(change));
+        byte[] before = members.value(old);
+        byte[] after = patch.members.value(change);
+        JsonToken kind = kindOf(before);
+        return kind == kindOf(after) && kind != JsonToken.VALUE_NUMBER_INT && JsonValues.areEqual(before, after);
+    }
+
+    private static JsonToken kindOf(byte[] value) {
+        return switch (value[0]) {
+            case '"' -> JsonToken.VALUE_STRING;
+            case '{' -> JsonToken.START_OBJECT;
+            case '[' -> JsonToken.START_ARRAY;
+            case 't' -> JsonToken.VALUE_TRUE;
+            case 'f' -> JsonToken.VALUE_FALSE;
+            case 'n' -> JsonToken.VALUE_NULL;
+            default -> isInteger(new String(value, UTF_8)) ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT;
+        };
     }
 
     /** The patch that adds these amounts to this object's numbers, exactly. Absent and null count as 0. */
-    public byte[] sums(JsonObject amounts) {
+    public byte[] sums(JsonObject patch) {
+        Members amounts = patch.members;
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         out.write('{');
-        amounts.members.forEach((name, amount) -> {
-            Span old = members.get(name);
-            byte[] sum = sum(name, old == null ? null : value(old), amounts.value(amount));
-            if (out.size() > 1) {
+        for (int amount = 0; amount < amounts.size(); amount++) {
+            int old = members.find(amounts, amount);
+            byte[] sum = sum(amounts.name(amount), old < 0 ? null : members.value(old), amounts.value(amount));
+            if (amount > 0) {
                 out.write(',');
             }
-            out.write(amounts.bytes, amount.start(), amount.valueStart() - amount.start());
+            out.write(patch.bytes, amounts.start(amount), amounts.valueStart(amount) - amounts.start(amount));
             out.writeBytes(sum);
-        });
+        }
         out.write('}');
         return out.toByteArray();
     }
@@ -189,8 +201,12 @@ final class JsonObject {
         return number.chars().allMatch(digit -> digit == '-' || Character.isDigit(digit));
     }
 
-    private byte[] value(Span span) {
-        return Arrays.copyOfRange(bytes, span.valueStart(), span.end());
+    private JsonObject inner(int member) {
+        return new JsonObject(members.value(member));
+    }
+
+    private void put(ByteBuffer out, int start, int end) {
+        out.put(bytes, start, end - start);
     }
 
     private static ByteBuffer separate(ByteBuffer out) {

@@ -3,19 +3,13 @@ package dev.shardlog.documents.writes;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.shardlog.runtime.Bytes;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 
 /** Finds the members of an object that a parser has already accepted. It checks nothing, and decodes only names. */
 final class JsonSpans {
     private static final long ONES = 0x0101010101010101L;
     private static final long HIGH_BITS = ONES << 7;
-
-    /** The name's opening quote is at {@code start}. */
-    record Span(JsonToken kind, int start, int valueStart, int end) {}
 
     private final byte[] bytes;
     private int at;
@@ -24,24 +18,23 @@ final class JsonSpans {
         this.bytes = bytes;
     }
 
-    /** By name, in order. */
-    static Map<String, Span> of(byte[] object) {
+    static Members of(byte[] object) {
         return new JsonSpans(object).members();
     }
 
-    private Map<String, Span> members() {
-        Map<String, Span> members = new LinkedHashMap<>();
+    private Members members() {
+        Members members = new Members(bytes);
         skipPast('{');
         for (skipSpace(); bytes[at] != '}'; skipSpace()) {
             skipPast('"');
             int start = at - 1;
             skipRestOfString();
-            String name = name(start, at);
+            int nameEnd = at;
             skipPast(':');
             skipSpace();
             int valueStart = at;
-            JsonToken kind = skipValue();
-            members.put(name, new Span(kind, start, valueStart, at));
+            skipValue();
+            members.add(start, nameEnd, valueStart, at);
         }
         return members;
     }
@@ -58,12 +51,19 @@ final class JsonSpans {
         spans.scalarsOfMembers("", reader);
     }
 
+    /** Those of one member. */
+    static void forEachScalar(Members members, int member, ScalarReader reader) {
+        JsonSpans spans = new JsonSpans(members.bytes());
+        spans.at = members.valueStart(member);
+        spans.scalarsOfValue(members.name(member), reader);
+    }
+
     private void scalarsOfMembers(String prefix, ScalarReader reader) {
         for (skipSpace(); bytes[at] != '}'; skipSpace()) {
             skipPast('"');
             int start = at - 1;
             skipRestOfString();
-            String name = name(start, at);
+            String name = nameOf(bytes, start, at);
             skipPast(':');
             scalarsOfValue(prefix.isEmpty() ? name : prefix + name, reader);
         }
@@ -83,8 +83,11 @@ final class JsonSpans {
                 scalarsOfValue(path, reader);
             }
             at++;
-        } else if (skipValue() != JsonToken.VALUE_NULL) {
-            reader.read(path, start, at);
+        } else {
+            skipValue();
+            if (bytes[start] != 'n') {
+                reader.read(path, start, at);
+            }
         }
     }
 
@@ -112,7 +115,7 @@ final class JsonSpans {
     }
 
     /** Any but a plain name is left to the parser, which is also the judge of whether two are the same. */
-    private String name(int start, int end) {
+    static String nameOf(byte[] bytes, int start, int end) {
         if (isPlain(bytes, start, end)) {
             return new String(bytes, start + 1, end - start - 2, ISO_8859_1);
         }
@@ -125,26 +128,16 @@ final class JsonSpans {
         }
     }
 
-    private JsonToken skipValue() {
-        byte first = bytes[at++];
-        if (first == '"') {
-            skipRestOfString();
-            return JsonToken.VALUE_STRING;
+    private void skipValue() {
+        switch (bytes[at++]) {
+            case '"' -> skipRestOfString();
+            case '{', '[' -> skipRestOfContainer();
+            default -> {
+                while (bytes[at] > ' ' && bytes[at] != ',' && bytes[at] != '}' && bytes[at] != ']') {
+                    at++;
+                }
+            }
         }
-        if (first == '{' || first == '[') {
-            skipRestOfContainer();
-            return first == '{' ? JsonToken.START_OBJECT : JsonToken.START_ARRAY;
-        }
-        boolean whole = true;
-        for (; bytes[at] > ' ' && bytes[at] != ',' && bytes[at] != '}' && bytes[at] != ']'; at++) {
-            whole &= bytes[at] >= '0' && bytes[at] <= '9';
-        }
-        return switch (first) {
-            case 't' -> JsonToken.VALUE_TRUE;
-            case 'f' -> JsonToken.VALUE_FALSE;
-            case 'n' -> JsonToken.VALUE_NULL;
-            default -> whole ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT;
-        };
     }
 
     private void skipRestOfContainer() {

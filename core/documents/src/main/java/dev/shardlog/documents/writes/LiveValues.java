@@ -4,8 +4,7 @@ import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -16,53 +15,86 @@ public final class LiveValues {
         void changed(String path, Field field) throws IOException;
     }
 
-    private record Scalar(String path, byte[] json, int start, int end) {
-        boolean isSpelledAs(Scalar other) {
-            return Arrays.equals(json, start, end, other.json, other.start, other.end);
-        }
-    }
+    private final Mapping mapping;
+    private final Sink sink;
+    private final DocumentWalker walker;
 
-    private LiveValues() {}
+    private LiveValues(Mapping mapping, Sink sink) {
+        this.mapping = mapping;
+        this.sink = sink;
+        this.walker = DocumentWalker.ofApplied(mapping, sink);
+    }
 
     public static void compare(Mapping mapping, byte[] before, byte[] after, Sink sink) throws IOException {
-        if (Arrays.equals(before, after)) {
+        if (Cut.isObject(before)) {
+            new LiveValues(mapping, sink).compare(JsonSpans.of(before), JsonSpans.of(after));
+        }
+    }
+
+    /** Without dotted names, all the values of a field are in one member, and the members that are the same can be skipped. */
+    private void compare(Members old, Members now) throws IOException {
+        if (old.hasDottedName() || now.hasDottedName()) {
+            compare(valuesOf(old, 0, old.size()), valuesOf(now, 0, now.size()));
             return;
         }
-        List<Scalar> old = scalarsOf(before);
-        List<Scalar> now = scalarsOf(after);
-        // Usually the two have the same paths in the same order. Otherwise all that follow the first difference count.
-        Map<String, List<String>> changed = new HashMap<>();
-        for (int i = 0; i < Math.max(old.size(), now.size()); i++) {
-            Scalar was = i < old.size() ? old.get(i) : null;
-            Scalar is = i < now.size() ? now.get(i) : null;
-            if (was == null || is == null || !was.isSpelledAs(is) || !was.path.equals(is.path)) {
-                if (was != null) {
-                    changed.computeIfAbsent(was.path, first -> new ArrayList<>(1));
-                }
-                if (is != null) {
-                    changed.computeIfAbsent(is.path, first -> new ArrayList<>(1));
-                }
+        int kept = 0;
+        for (int is = 0; is < now.size(); is++) {
+            int was = old.find(now, is);
+            kept += was < 0 ? 0 : 1;
+            if (was >= 0 && old.hasValueOf(was, now, is)) {
+                continue;
+            }
+            if (isScalar(now, is) && (was < 0 || isScalar(old, was))) {
+                change(now.name(is), List.of(JsonSpans.textOf(now.bytes(), now.valueStart(is), now.end(is))));
+            } else {
+                compare(was < 0 ? Map.of() : valuesOf(old, was, was + 1), valuesOf(now, is, is + 1));
             }
         }
-        for (Scalar is : now) {
-            List<String> values = changed.get(is.path);
-            if (values != null) {
-                values.add(JsonSpans.textOf(after, is.start, is.end));
-            }
-        }
-        for (Map.Entry<String, List<String>> values : changed.entrySet()) {
-            String path = values.getKey();
-            Field field = mapping.fields().get(path);
-            if (field != null && field.isLive()) {
-                DocumentWalker.walk(mapping, path, field, values.getValue(), sink);
-                sink.changed(path, field);
+        for (int was = 0; kept < old.size() && was < old.size(); was++) {
+            if (now.find(old, was) < 0) {
+                compare(valuesOf(old, was, was + 1), Map.of());
             }
         }
     }
 
-    private static List<Scalar> scalarsOf(byte[] skeleton) {
-        List<Scalar> scalars = new ArrayList<>(16);
-        JsonSpans.forEachScalar(skeleton, (path, start, end) -> scalars.add(new Scalar(path, skeleton, start, end)));
-        return scalars;
+    private static boolean isScalar(Members members, int member) {
+        byte lead = members.lead(member);
+        return lead != '{' && lead != '[' && lead != 'n';
+    }
+
+    /** By path, for some of the members. */
+    private static Map<String, List<String>> valuesOf(Members members, int from, int to) {
+        Map<String, List<String>> values = new LinkedHashMap<>();
+        for (int member = from; member < to; member++) {
+            JsonSpans.forEachScalar(
+                    members,
+                    member,
+                    (path, start, end) -> values.computeIfAbsent(path, first -> new ArrayList<>(1))
+                            .add(JsonSpans.textOf(members.bytes(), start, end)));
+        }
+        return values;
+    }
+
+    private void compare(Map<String, List<String>> old, Map<String, List<String>> now) throws IOException {
+        for (Map.Entry<String, List<String>> values : now.entrySet()) {
+            if (!values.getValue().equals(old.get(values.getKey()))) {
+                change(values.getKey(), values.getValue());
+            }
+        }
+        for (String path : old.keySet()) {
+            if (!now.containsKey(path)) {
+                change(path, List.of());
+            }
+        }
+    }
+
+    private void change(String path, List<String> values) throws IOException {
+        Field field = mapping.fields().get(path);
+        if (field != null && field.isLive()) {
+            for (String value : values) {
+                walker.scalar(path, field, () -> value);
+            }
+            sink.changed(path, field);
+        }
     }
 }

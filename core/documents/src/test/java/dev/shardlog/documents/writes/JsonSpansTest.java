@@ -28,16 +28,16 @@ class JsonSpansTest {
             try (JsonParser parser = JsonObject.enter(bytes)) {
                 while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
                     long start = parser.currentTokenLocation().getByteOffset();
-                    expected.add(parser.currentName() + start + parser.nextToken() + values.get(expected.size()));
+                    expected.add(parser.currentName() + start + values.get(expected.size()));
+                    parser.nextToken();
                     parser.skipChildren();
                 }
             }
             List<String> found = new ArrayList<>();
-            JsonSpans.of(bytes)
-                    .forEach((name, span) -> found.add(name
-                            + span.start()
-                            + span.kind()
-                            + new String(bytes, span.valueStart(), span.end() - span.valueStart(), UTF_8)));
+            Members members = JsonSpans.of(bytes);
+            for (int member = 0; member < members.size(); member++) {
+                found.add(members.name(member) + members.start(member) + new String(members.value(member), UTF_8));
+            }
             assertThat(found).isEqualTo(expected);
         }
     }
