@@ -33,7 +33,7 @@ public final class IndexStore {
     private static final int INSTALLED_AT_ONCE = 512;
 
     private static final long LEAST_JOB_BYTES = 1 << 20;
-    private static final long MOST_JOB_BYTES = 64 << 20;
+    private static final long MOST_JOB_BYTES = 32 << 20;
     private static final int MOST_RELIEFS = 2;
 
     /** A checkpoint whose files stay until {@link #unpin}. */

@@ -7,14 +7,14 @@ import dev.shardlog.documents.writes.Cut;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.sources.Row;
+import dev.shardlog.index.text.InvertedText;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Invariants;
+import java.io.Closeable;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.document.Field.Store;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LongPoint;
@@ -22,25 +22,44 @@ import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NoMergeScheduler;
+import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Turns documents into Lucene's fields, as {@link Schema} lays them out, and analyses those. It is for one thread. */
-final class Inverter extends DelegatingAnalyzerWrapper implements DocumentWalker.Sink {
-    /** Between the values of an array, so that no phrase spans two. */
-    private static final int POSITION_GAP = 100;
+/**
+ * Indexes documents in memory, as {@link Schema} lays them out. Their text goes to an {@link InvertedText}, and all else to
+ * Lucene's own writer. It is for one thread.
+ */
+final class Inverter implements DocumentWalker.Sink, Closeable {
+    /** Lucene must not divide a batch, whose size is bounded by the caller. */
+    private static final double WHOLE_BATCH_MIB = 1900;
 
-    private final Map<String, Analysis> analyses = new HashMap<>();
+    private final InvertedText texts = new InvertedText();
     private final FieldNames names = new FieldNames();
     private final List<IndexableField> fields = new ArrayList<>();
+    private final IndexWriter writer;
+    private @Nullable DirectoryReader written;
+    private int doc;
 
-    Inverter() {
-        super(PER_FIELD_REUSE_STRATEGY);
+    Inverter() throws IOException {
+        this.writer = new IndexWriter(
+                new ByteBuffersDirectory(),
+                new IndexWriterConfig(Analyzers.of(Analysis.STANDARD))
+                        .setMergeScheduler(NoMergeScheduler.INSTANCE)
+                        .setUseCompoundFile(false)
+                        .setRAMBufferSizeMB(WHOLE_BATCH_MIB)
+                        .setCommitOnClose(false));
     }
 
     /** @param mapping null if the index has been deleted, so that no search will ask for its fields */
-    List<IndexableField> fieldsOf(Row row, byte[] text, @Nullable Mapping mapping) {
+    void add(Row row, byte[] text, @Nullable Mapping mapping) throws IOException {
         String scope = row.scope();
         fields.clear();
         fields.add(new StringField(Schema.KEY, new BytesRef(row.key().bytes()), Store.NO));
@@ -52,13 +71,24 @@ final class Inverter extends DelegatingAnalyzerWrapper implements DocumentWalker
             Map<String, Field> missing = DocumentWalker.walk(mapping, Cut.join(row.skeleton(), text), this);
             Invariants.require(missing.isEmpty(), "an applied document has only mapped fields");
         }
-        return fields;
+        writer.addDocument(fields);
+        doc++;
+    }
+
+    /** All that was added, in order. Call once. */
+    LeafReader finish() throws IOException {
+        written = DirectoryReader.open(writer);
+        Invariants.require(written.leaves().size() == 1, "a batch is one segment");
+        return texts.over(written.leaves().getFirst().reader());
     }
 
     @Override
     public void text(String path, Field field, String text) {
-        analyses.putIfAbsent(names.of(path), field.analysis());
-        fields.add(new TextField(names.of(path), text, Store.NO));
+        String name = names.of(path);
+        if (!texts.has(name)) {
+            fields.add(new TextField(name, "", Store.NO));
+        }
+        texts.add(doc, name, text, Analyzers.of(field.analysis()), field.analysis() == Analysis.STANDARD);
     }
 
     @Override
@@ -82,12 +112,7 @@ final class Inverter extends DelegatingAnalyzerWrapper implements DocumentWalker
     }
 
     @Override
-    protected Analyzer getWrappedAnalyzer(String name) {
-        return Analyzers.of(analyses.getOrDefault(name, Analysis.STANDARD));
-    }
-
-    @Override
-    public int getPositionIncrementGap(String name) {
-        return POSITION_GAP;
+    public void close() throws IOException {
+        IOUtils.close(written, writer);
     }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class SegmentBuilder {
     /** Up to here, saving file descriptors is worth one more copy. */
     private static final double COMPOUND_MIB = 16;
-
-    /** Lucene must not divide a batch, whose size is bounded by the caller. */
-    private static final double WHOLE_BATCH_MIB = 1900;
 
     /** @param mapping null if its index has been deleted */
     record Input(Row row, byte[] text, @Nullable Mapping mapping) {}
@@ -53,14 +49,17 @@ final class SegmentBuilder {
         long bytes = inputs.stream().mapToLong(input -> input.text().length).sum();
         Dictionary dictionary = dictionaries.choose(
                 inputs.size(), bytes, index -> inputs.get(index).text());
-        try (Inverter inverter = new Inverter()) {
-            return write(id, inverter, inputs.size(), dictionary, positions, (index, sources) -> {
+        return write(id, inputs.size(), dictionary, positions, (index, sources) -> {
+            try (Inverter inverter = new Inverter()) {
                 for (Input input : inputs) {
-                    index.addDocument(inverter.fieldsOf(input.row(), input.text(), input.mapping()));
-                    sources.add(input.row(), input.text());
+                    inverter.add(input.row(), input.text(), input.mapping());
                 }
-            });
-        }
+                index.addIndexes(SlowCodecReaderWrapper.wrap(inverter.finish()));
+            }
+            for (Input input : inputs) {
+                sources.add(input.row(), input.text());
+            }
+        });
     }
 
     /** The live documents keep their order, and their changes become part of them. */
@@ -68,7 +67,6 @@ final class SegmentBuilder {
         int documents = parts.stream().mapToInt(part -> part.leaf().liveCount()).sum();
         return write(
                 id,
-                null,
                 documents,
                 dictionaryFor(parts),
                 positions,
@@ -110,21 +108,15 @@ final class SegmentBuilder {
     }
 
     private StoredSegment write(
-            String id,
-            @Nullable Analyzer analyzer,
-            int documents,
-            Dictionary dictionary,
-            Map<Integer, Long> positions,
-            Filler filler)
+            String id, int documents, Dictionary dictionary, Map<Integer, Long> positions, Filler filler)
             throws IOException {
         SegmentFolder folder = new SegmentFolder(files, id, List.of());
         TieredMergePolicy compound = new TieredMergePolicy();
         compound.setNoCFSRatio(1);
         compound.setMaxCFSSegmentSizeMB(COMPOUND_MIB);
-        IndexWriterConfig config = new IndexWriterConfig(analyzer)
+        IndexWriterConfig config = new IndexWriterConfig()
                 .setMergePolicy(compound)
                 .setMergeScheduler(new SerialMergeScheduler())
-                .setRAMBufferSizeMB(WHOLE_BATCH_MIB)
                 .setCommitOnClose(false);
         try {
             try (IndexWriter index = new IndexWriter(folder, config);

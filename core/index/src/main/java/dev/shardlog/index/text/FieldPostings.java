@@ -1,0 +1,242 @@
+package dev.shardlog.index.text;
+
+import static dev.shardlog.index.text.FieldWords.high;
+
+import java.io.IOException;
+import org.apache.lucene.index.BaseTermsEnum;
+import org.apache.lucene.index.ImpactsEnum;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SlowImpactsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** One field, inverted: for each term in order, where it occurs. The statistics are counted only if they are asked for. */
+final class FieldPostings extends Terms {
+    private final FieldWords field;
+    private final int[] order;
+
+    /** {@code | document: 32 | position: 32 |}, term after term. */
+    private final long[] places;
+
+    /** By a term's number, where its places end. */
+    private final int[] ends;
+
+    FieldPostings(FieldWords field) {
+        this.field = field;
+        this.order = field.terms.sorted();
+        this.places = new long[field.wordCount];
+        int[] next = new int[order.length];
+        for (int word = 0; word < field.wordCount; word++) {
+            next[high(field.words[word])]++;
+        }
+        int start = 0;
+        for (int number : order) {
+            int count = next[number];
+            next[number] = start;
+            start += count;
+        }
+        int word = 0;
+        for (int run = 0; run < field.docCount; run++) {
+            for (; word < field.ends[run]; word++) {
+                places[next[high(field.words[word])]++] = FieldWords.pair(field.docs[run], (int) field.words[word]);
+            }
+        }
+        this.ends = next;
+    }
+
+    @Override
+    public TermsEnum iterator() {
+        return new Ranked();
+    }
+
+    private Occurrences occurrencesOf(int rank) {
+        return new Occurrences(rank == 0 ? 0 : ends[order[rank - 1]], ends[order[rank]]);
+    }
+
+    private final class Ranked extends BaseTermsEnum {
+        private final BytesRef term = new BytesRef();
+        private int rank = -1;
+
+        @Override
+        public @Nullable BytesRef next() {
+            return ++rank < order.length ? term() : null;
+        }
+
+        @Override
+        public BytesRef term() {
+            return field.terms.term(order[rank], term);
+        }
+
+        @Override
+        public long ord() {
+            return rank;
+        }
+
+        @Override
+        public void seekExact(long ord) {
+            rank = (int) ord;
+        }
+
+        @Override
+        public SeekStatus seekCeil(BytesRef target) {
+            BytesRef wanted = target.clone();
+            int low = 0;
+            for (int high = order.length; low < high; ) {
+                rank = (low + high) >>> 1;
+                if (term().compareTo(wanted) < 0) {
+                    low = rank + 1;
+                } else {
+                    high = rank;
+                }
+            }
+            rank = low;
+            return rank == order.length
+                    ? SeekStatus.END
+                    : term().equals(wanted) ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+        }
+
+        @Override
+        public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+            return occurrencesOf(rank);
+        }
+
+        @Override
+        public ImpactsEnum impacts(int flags) {
+            return new SlowImpactsEnum(occurrencesOf(rank));
+        }
+
+        @Override
+        public int docFreq() {
+            return occurrencesOf(rank).countDocuments();
+        }
+
+        @Override
+        public long totalTermFreq() {
+            return occurrencesOf(rank).cost();
+        }
+    }
+
+    private final class Occurrences extends PostingsEnum {
+        private final int start;
+        private final int end;
+        private int doc = -1;
+        private int docEnd;
+        private int freq;
+        private int next;
+
+        Occurrences(int start, int end) {
+            this.start = start;
+            this.end = end;
+            this.docEnd = start;
+        }
+
+        @Override
+        public int nextDoc() {
+            next = docEnd;
+            doc = next == end ? NO_MORE_DOCS : high(places[docEnd++]);
+            while (docEnd < end && high(places[docEnd]) == doc) {
+                docEnd++;
+            }
+            freq = docEnd - next;
+            return doc;
+        }
+
+        int countDocuments() {
+            int count = 0;
+            while (nextDoc() != NO_MORE_DOCS) {
+                count++;
+            }
+            return count;
+        }
+
+        @Override
+        public int freq() {
+            return freq;
+        }
+
+        @Override
+        public int nextPosition() {
+            return (int) places[next++];
+        }
+
+        @Override
+        public int docID() {
+            return doc;
+        }
+
+        @Override
+        public int advance(int target) throws IOException {
+            return slowAdvance(target);
+        }
+
+        @Override
+        public long cost() {
+            return (long) end - start;
+        }
+
+        @Override
+        public int startOffset() {
+            return -1;
+        }
+
+        @Override
+        public int endOffset() {
+            return -1;
+        }
+
+        @Override
+        public @Nullable BytesRef getPayload() {
+            return null;
+        }
+    }
+
+    @Override
+    public long size() {
+        return order.length;
+    }
+
+    @Override
+    public long getSumTotalTermFreq() {
+        return places.length;
+    }
+
+    @Override
+    public long getSumDocFreq() {
+        long sum = 0;
+        for (int rank = 0; rank < order.length; rank++) {
+            sum += occurrencesOf(rank).countDocuments();
+        }
+        return sum;
+    }
+
+    @Override
+    public int getDocCount() {
+        int count = 0;
+        for (int run = 0; run < field.docCount; run++) {
+            count += field.ends[run] > (run == 0 ? 0 : field.ends[run - 1]) ? 1 : 0;
+        }
+        return count;
+    }
+
+    @Override
+    public boolean hasFreqs() {
+        return true;
+    }
+
+    @Override
+    public boolean hasPositions() {
+        return true;
+    }
+
+    @Override
+    public boolean hasOffsets() {
+        return false;
+    }
+
+    @Override
+    public boolean hasPayloads() {
+        return false;
+    }
+}

@@ -1,0 +1,108 @@
+package dev.shardlog.index.text;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.SmallFloat;
+
+/** One field's words, in the order that they come. Each value is {@link #begin}, its words, and {@link #skip}. */
+final class FieldWords {
+    final TermTable terms = new TermTable();
+
+    /** {@code | term's number: 32 | position: 32 |} */
+    long[] words = new long[0];
+
+    int wordCount;
+
+    /** The documents that have the field, rising, and where the words of each end. */
+    int[] docs = new int[0];
+
+    int[] ends = new int[0];
+    int docCount;
+
+    /** Without the words that stand in another's place, as synonyms do. */
+    private int[] lengths = new int[0];
+
+    private int position;
+
+    /** @param gap the positions to leave free, if the document has a value already */
+    void begin(int doc, int gap) {
+        if (docCount > 0 && docs[docCount - 1] == doc) {
+            position += gap;
+            return;
+        }
+        docs = ArrayUtil.grow(docs, docCount + 1);
+        ends = ArrayUtil.grow(ends, docCount + 1);
+        lengths = ArrayUtil.grow(lengths, docCount + 1);
+        docs[docCount] = doc;
+        ends[docCount++] = wordCount;
+        position = -1;
+    }
+
+    /** @param step how many positions it is past the word before */
+    void word(byte[] bytes, int offset, int length, int step) {
+        position += step;
+        if (wordCount == words.length) {
+            words = Arrays.copyOf(words, Math.max(4, 2 * wordCount));
+        }
+        words[wordCount++] = pair(terms.numberOf(bytes, offset, length), position);
+        ends[docCount - 1] = wordCount;
+        lengths[docCount - 1] += step > 0 ? 1 : 0;
+    }
+
+    /** @param positions those of the stop words after a value's last word */
+    void skip(int positions) {
+        position += positions;
+    }
+
+    static long pair(int high, int low) {
+        return ((long) high << Integer.SIZE) | low;
+    }
+
+    static int high(long pair) {
+        return (int) (pair >>> Integer.SIZE);
+    }
+
+    /** The lengths, as Lucene's similarities encode them. */
+    NumericDocValues norms() {
+        return new NumericDocValues() {
+            private int doc = -1;
+            private int place = -1;
+
+            @Override
+            public long longValue() {
+                return SmallFloat.intToByte4(lengths[place]);
+            }
+
+            @Override
+            public boolean advanceExact(int target) {
+                int found = Arrays.binarySearch(docs, 0, docCount, target);
+                place = found < 0 ? -found - 2 : found;
+                doc = target;
+                return found >= 0;
+            }
+
+            @Override
+            public int docID() {
+                return doc;
+            }
+
+            @Override
+            public int nextDoc() {
+                doc = ++place < docCount ? docs[place] : NO_MORE_DOCS;
+                return doc;
+            }
+
+            @Override
+            public int advance(int target) throws IOException {
+                return slowAdvance(target);
+            }
+
+            @Override
+            public long cost() {
+                return docCount;
+            }
+        };
+    }
+}

@@ -1,0 +1,88 @@
+package dev.shardlog.index.text;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.index.FilterLeafReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** The text fields of a batch of documents, which come in rising order. It is for one thread. */
+public final class InvertedText {
+    /** Between the values of an array, so that no phrase spans two. */
+    public static final int POSITION_GAP = 100;
+
+    private final Map<String, FieldWords> fields = new HashMap<>();
+    private final AsciiWords ascii = new AsciiWords();
+
+    public boolean has(String name) {
+        return fields.containsKey(name);
+    }
+
+    /** @param standard whether the analyser is Lucene's standard one, without stop words */
+    public void add(int doc, String name, String text, Analyzer analyzer, boolean standard) {
+        FieldWords field = fields.computeIfAbsent(name, first -> new FieldWords());
+        field.begin(doc, POSITION_GAP);
+        if (standard && ascii.add(text, field)) {
+            return;
+        }
+        try (TokenStream tokens = analyzer.tokenStream("", text)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute step = tokens.addAttribute(PositionIncrementAttribute.class);
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                BytesRef word = term.getBytesRef();
+                field.word(word.bytes, word.offset, word.length, step.getPositionIncrement());
+            }
+            tokens.end();
+            field.skip(step.getPositionIncrement());
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+    }
+
+    /** @param rest the same documents with their other fields, and with each of these as a text field that has no words */
+    public LeafReader over(LeafReader rest) {
+        return new FilterLeafReader(rest) {
+            private @Nullable String lastName;
+            private @Nullable Terms last;
+
+            @Override
+            public @Nullable Terms terms(String name) throws IOException {
+                FieldWords field = fields.get(name);
+                if (field == null) {
+                    return in.terms(name);
+                }
+                if (!name.equals(lastName)) {
+                    last = field.wordCount == 0 ? null : new FieldPostings(field);
+                    lastName = name;
+                }
+                return last;
+            }
+
+            @Override
+            public @Nullable NumericDocValues getNormValues(String name) throws IOException {
+                FieldWords field = fields.get(name);
+                return field == null ? in.getNormValues(name) : field.norms();
+            }
+
+            @Override
+            public @Nullable CacheHelper getCoreCacheHelper() {
+                return null;
+            }
+
+            @Override
+            public @Nullable CacheHelper getReaderCacheHelper() {
+                return null;
+            }
+        };
+    }
+}
