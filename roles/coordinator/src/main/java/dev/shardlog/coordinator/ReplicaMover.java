@@ -38,8 +38,7 @@ final class ReplicaMover {
         CopyReports reports = new CopyReports(state, conditions);
         int replicas = state.settings().replicas();
         OptionalInt count = sizer.decide(state, fleet, reports, clockNs.getAsLong());
-        Layout changed =
-                count.isPresent() ? layout.resizedTo(layout.partitions().size()) : layout;
+        Layout changed = count.isPresent() ? layout.resizedTo(count.getAsInt()) : layout;
         changed = changed.next().isEmpty()
                 ? move(changed, replicas, fleet, reports)
                 : build(changed, replicas, fleet, reports);

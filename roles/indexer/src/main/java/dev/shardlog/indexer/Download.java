@@ -33,8 +33,16 @@ final class Download {
     }
 
     CompletableFuture<Done> run(Snapshot snapshot) {
-        return objects.manifestOf(snapshot)
-                .thenCompose(manifest -> lane.run(() -> keepWhatMatches(manifest)))
+        return objects.manifestOf(snapshot).thenCompose(manifest -> fetch(manifest, true));
+    }
+
+    /** Adds a snapshot's files, and leaves the others in the folder. */
+    CompletableFuture<Done> add(SnapshotManifest manifest) {
+        return fetch(manifest, false);
+    }
+
+    private CompletableFuture<Done> fetch(SnapshotManifest manifest, boolean alone) {
+        return lane.run(() -> keepWhatMatches(manifest, alone))
                 .thenCompose(missing -> new PackReader(objects, lane, missing, this::write).readAll())
                 .exceptionallyCompose(error -> lane.run(() -> {
                     IOUtils.closeWhileHandlingException(out);
@@ -43,13 +51,14 @@ final class Download {
     }
 
     /** Returns the files that are missing. */
-    private List<SnapshotManifest.Entry> keepWhatMatches(SnapshotManifest manifest) throws IOException {
-        Set<String> kept = new HashSet<>();
+    private List<SnapshotManifest.Entry> keepWhatMatches(SnapshotManifest manifest, boolean alone) throws IOException {
+        Set<String> kept = new HashSet<>(alone ? List.of() : List.of(folder.listAll()));
         List<SnapshotManifest.Entry> missing = new ArrayList<>();
         for (SnapshotManifest.Entry entry : manifest.files()) {
             if (IndexFiles.holds(folder, entry.file())) {
                 kept.add(entry.file().name());
             } else {
+                kept.remove(entry.file().name());
                 missing.add(entry);
             }
         }

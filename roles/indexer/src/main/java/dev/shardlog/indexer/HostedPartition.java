@@ -224,7 +224,7 @@ final class HostedPartition {
                 warm && waitingFor().isEmpty(),
                 isDurable(replica, state),
                 replica.store().tally().documents(),
-                0,
+                replica.store().tally().bytes(),
                 Arrays.stream(replica.searchable()).sum());
     }
 

@@ -51,6 +51,8 @@ final class Recovery {
     /** About a minute's work. */
     private static final long MOST_REPLAYED = 2_000_000;
 
+    private static final int MOST_SHARES = 16;
+
     private static final Duration PROBE_PAUSE = Duration.ofMillis(200);
     private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
 
@@ -210,6 +212,9 @@ final class Recovery {
 
     private CompletableFuture<Opened> fromBucketOrLog(ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
+        if (state.layout().isBuilding(partition.id()) && (snapshot == null || snapshot.damaged())) {
+            return fromParents(state);
+        }
         if (snapshot == null) {
             // With no snapshot, no indexer has let cleanup pass position 0.
             return fromLog(state, null);
@@ -232,6 +237,14 @@ final class Recovery {
             miss = new Miss(snapshot.manifest(), last == null ? loop.nowNs() : last.sinceNs(), loop.nowNs(), failure);
             return withoutSnapshot(state, snapshot, miss);
         });
+    }
+
+    private CompletableFuture<Opened> fromParents(ClusterState state) {
+        progress.accept("building partition " + partition.id() + " from the snapshots of its shards");
+        return onFiles(this::folder)
+                .thenCompose(files -> new Seeding(around, this::onFiles, files)
+                        .run(state, partition)
+                        .thenCompose(seeded -> onFiles(() -> opened(IndexStore.regroup(files, options(state)), null))));
     }
 
     private CompletableFuture<Opened> fromSnapshot(ClusterState state, Snapshot snapshot) {
@@ -304,8 +317,7 @@ final class Recovery {
 
     private Opened open(CheckedFolder files, ClusterState state, @Nullable String passedOver) throws IOException {
         try {
-            IndexStore store = IndexStore.open(files, options(state));
-            return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
+            return opened(IndexStore.open(files, options(state)), passedOver);
         } catch (IOException | RuntimeException trouble) {
             IOException damage = files.damage();
             if (damage != null) {
@@ -315,7 +327,13 @@ final class Recovery {
         }
     }
 
+    private Opened opened(IndexStore store, @Nullable String passedOver) throws IOException {
+        return new Opened(store, new Applier(partition, store, around.mappings()), passedOver);
+    }
+
     private StoreOptions options(ClusterState state) {
+        // A write's outcome must not depend on the layout, so a shard has the same room in every partition.
+        long mostInShard = StoreOptions.MOST_DOCUMENTS / Math.min(state.shards().size(), MOST_SHARES);
         return new StoreOptions(
                 state.settings().id(),
                 partition.shards(),
@@ -324,7 +342,7 @@ final class Recovery {
                 2 * bufferBytes,
                 around.tuning().changedBytes(bufferBytes),
                 around.fields().mostFieldsInMerge(),
-                StoreOptions.MOST_DOCUMENTS);
+                mostInShard * partition.shards().size());
     }
 
     /** Files that are sound one by one, but do not belong together, can make Lucene throw anything. */

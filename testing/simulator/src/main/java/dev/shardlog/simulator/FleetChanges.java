@@ -2,6 +2,8 @@ package dev.shardlog.simulator;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.testkit.Wires;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,7 +12,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Adds nodes, and removes any number at once. Each is turned off soon after the cluster lets it go. */
+/** Adds nodes, removes any number at once, and changes the layout. Each is turned off soon after the cluster lets it go. */
 final class FleetChanges {
     private static final int MOST_NODES = 30;
     private static final int HINDRANCE_MILLIS = 6000;
@@ -27,7 +29,18 @@ final class FleetChanges {
     }
 
     List<Runnable> all() {
-        return List.of(this::replaceNode, this::replaceFleet, this::removeMany);
+        List<Runnable> all = new ArrayList<>(List.of(this::replaceNode, this::replaceFleet, this::removeMany));
+        if (!cluster.names(Role.INDEXER).isEmpty()) {
+            all.addAll(List.of(this::rearrange, this::rearrange));
+        }
+        return all;
+    }
+
+    private void rearrange() {
+        int replicas = random.nextInt(4);
+        int partitions = random.nextInt(cluster.state().shards().size() + 1);
+        stage.tell("set replicas=" + Settings.spellCount(replicas) + " partitions=" + Settings.spellCount(partitions));
+        stage.commit(new SettingsCommand.Configure(null, null, replicas, partitions));
     }
 
     void turnOffThoseThatLeft() {

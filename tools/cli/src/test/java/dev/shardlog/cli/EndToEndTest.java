@@ -8,7 +8,9 @@ import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.client.Producer;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.client.ShardlogClient;
+import dev.shardlog.client.api.Digest;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.node.config.Secrets;
 import dev.shardlog.node.local.ClusterFile;
@@ -263,6 +265,45 @@ class EndToEndTest {
                 new HttpApi(cluster.manifest().urls(), cluster.manifest().token())) {
             assertHolds(api, acked, List.of("objects", "archive"));
         }
+    }
+
+    @Test
+    void partitionsAndReplicasChangeUnderLoad() throws Exception {
+        succeeds("up --metadata 1 --object-stores 1 --retention 1s --shards " + SHARDS + " --port " + PORT);
+        ClusterFile manifest =
+                LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN).manifest();
+        assertThat(succeeds("set")).contains("partitions=auto", "replicas=auto");
+        assertThat(fails("set partitions=5")).contains("auto, or from 1 to " + SHARDS);
+        assertThat(fails("set replicas=0")).contains("'replicas' must be auto");
+        Map<String, Ack> acked = new ConcurrentHashMap<>();
+        try (ShardlogClient client = ShardlogClient.connect(manifest.urls(), manifest.token())) {
+            HttpApi api = client.http();
+            underLoad(client, acked, "add indexer", "wait");
+            assertLayout(api, 1, 3, acked.size());
+            underLoad(client, acked, "set partitions=3 replicas=2", "wait");
+            assertLayout(api, 3, 2, acked.size());
+            assertThat(succeeds("status")).contains("PARTITION", "2 of 2");
+            underLoad(client, acked, "set partitions=auto replicas=auto", "wait");
+            assertLayout(api, 1, 3, acked.size());
+        }
+        assertThat(succeeds("history")).contains("set the partitions to 3", "set the replicas to auto");
+    }
+
+    private static void assertLayout(HttpApi api, int partitions, int replicas, long documents) {
+        assertThat(await(api.status()).layout().partitions())
+                .hasSize(partitions)
+                .allSatisfy(partition -> assertThat(partition.replicas())
+                        .extracting(LayoutView.ReplicaView::zone)
+                        .hasSize(replicas)
+                        .doesNotHaveDuplicates());
+        List<Digest> digests = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> await(api.digest(shard)))
+                .toList();
+        assertThat(digests).allMatch(Digest::agree);
+        assertThat(digests.stream()
+                        .mapToLong(digest -> digest.replicas().getFirst().documents())
+                        .sum())
+                .isEqualTo(documents);
     }
 
     @Test

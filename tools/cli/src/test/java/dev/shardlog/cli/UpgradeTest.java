@@ -100,6 +100,9 @@ class UpgradeTest {
                 health = await(api.healthOrRed());
             }
             assertThat(health.reasons()).isEmpty();
+            assertThat(await(api.status()).layout().partitions())
+                    .as("the old partitions have been joined")
+                    .hasSize(1);
             for (int shard = 0; shard < nodes.options().shards(); shard++) {
                 Digest digest = await(api.digest(shard));
                 assertThat(digest.replicas()).hasSize(2);

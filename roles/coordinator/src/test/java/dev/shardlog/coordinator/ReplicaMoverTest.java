@@ -1,0 +1,204 @@
+package dev.shardlog.coordinator;
+
+import static dev.shardlog.cluster.Settings.AUTO;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Settings;
+import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Condition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ReplicaMoverTest {
+    private static final int SHARDS = 16;
+    private static final Duration STEP = Duration.ofSeconds(20);
+    private static final Duration SOON = Duration.ofMinutes(3);
+
+    private final Set<String> behind = new HashSet<>();
+    private ClusterState state = ClusterState.UNCREATED;
+    private long nowNs;
+    private final ReplicaMover mover = new ReplicaMover(() -> nowNs);
+    private boolean durable = true;
+    private long documents;
+    private long writesPerSecond;
+    private long writes;
+
+    private void create(int indexers, int replicas, boolean byAnOldRelease) {
+        NavigableMap<String, Role> expected = new TreeMap<>();
+        NavigableMap<String, String> zones = new TreeMap<>();
+        for (int nth = 0; nth < indexers; nth++) {
+            expected.put("i" + nth, Role.INDEXER);
+            zones.put("i" + nth, "zone-" + nth % 3);
+        }
+        Command create = new Command.Create(new Settings("test", SHARDS, replicas, 0, expected), List.of(), "", zones);
+        state = byAnOldRelease ? state.replay(create) : state.apply(create);
+        join(0, indexers);
+    }
+
+    private void join(int from, int to) {
+        IntStream.range(from, to)
+                .mapToObj(nth -> new Member(
+                        "i" + nth, Role.INDEXER, "zone-" + nth % 3, "", new Address("i" + nth, 1), "", 1, Liveness.UP))
+                .forEach(member -> state = state.apply(new MemberCommand.Join(member, 0)));
+    }
+
+    private void judge(String name, Liveness liveness) {
+        state = state.apply(new MemberCommand.Judge(name, 1, liveness));
+    }
+
+    private void set(int replicas, int partitions) {
+        state = state.apply(new SettingsCommand.Configure(null, null, replicas, partitions));
+    }
+
+    private Layout after(Duration period) {
+        for (long step = period.dividedBy(STEP); step > 0; step--) {
+            nowNs += STEP.toNanos();
+            writes += writesPerSecond * STEP.toSeconds();
+            Map<String, Condition> conditions = new HashMap<>();
+            for (String name : state.members().keySet()) {
+                List<Condition.Copy> copies = state.layout().heldBy(name).stream()
+                        .map(partition -> report(partition, name))
+                        .toList();
+                conditions.put(name, new Condition("", Map.of(), List.of(), List.of(), copies));
+            }
+            state = mover.plan(state, conditions).map(state::apply).orElse(state);
+        }
+        return state.layout();
+    }
+
+    private Condition.Copy report(Partition partition, String name) {
+        int shards = partition.shards().size();
+        return new Condition.Copy(
+                partition.id(),
+                !behind.contains(name),
+                durable,
+                documents * shards / SHARDS,
+                0,
+                writes * shards / SHARDS);
+    }
+
+    private static void assertShape(Layout layout, int partitions, int replicas) {
+        assertThat(layout.isChanging()).isFalse();
+        assertThat(layout.partitions())
+                .hasSize(partitions)
+                .allMatch(each -> each.replicas().size() == replicas);
+    }
+
+    @Test
+    void aClusterOfTwoUsesANinthIndexerAndGrowsNoWider() {
+        create(2, AUTO, false);
+        join(2, 9);
+        assertShape(after(Duration.ofHours(1)), 1, 9);
+    }
+
+    @Test
+    void aFixedNumberOfReplicasSplitsToUseNewIndexers() {
+        create(2, 2, false);
+        join(2, 12);
+        assertShape(after(SOON), 6, 2);
+    }
+
+    @Test
+    void widthFollowsTheDocumentsUpAtOnceAndDownAfterADay() {
+        create(24, AUTO, false);
+        documents = 10_000_000;
+        assertShape(after(SOON), 4, 6);
+        documents = 12_000_000;
+        assertShape(after(Duration.ofHours(1)), 4, 6);
+        documents = 6_000_000;
+        assertShape(after(Duration.ofDays(2)), 4, 6);
+        documents = 1_000_000;
+        assertShape(after(Duration.ofHours(23)), 4, 6);
+        assertShape(after(Duration.ofHours(2)), 1, 24);
+    }
+
+    @Test
+    void widthFollowsLastingWritesAndNoBurst() {
+        create(24, AUTO, false);
+        writesPerSecond = 400_000;
+        after(Duration.ofMinutes(1));
+        writesPerSecond = 0;
+        assertShape(after(Duration.ofHours(1)), 1, 24);
+        writesPerSecond = 150_000;
+        assertShape(after(Duration.ofHours(1)), 3, 8);
+    }
+
+    @Test
+    void anOldClusterJoinsItsNarrowPartitionsByItself() {
+        create(12, 2, true);
+        assertThat(state.layout().partitions()).hasSize(SHARDS);
+        documents = 5_000_000;
+        assertShape(after(SOON), 2, 6);
+        assertThat(state.layout().partitions()).allMatch(partition -> partition.id() >= SHARDS);
+    }
+
+    @Test
+    void aShortOutageMovesNothingAndALongOneOrALossIsMadeUpFor() {
+        create(6, 2, false);
+        Layout before = after(SOON);
+        judge("i0", Liveness.DOWN);
+        assertThat(after(Duration.ofMinutes(9))).isEqualTo(before);
+        judge("i0", Liveness.UP);
+        assertThat(after(Duration.ofMinutes(9))).isEqualTo(before);
+
+        judge("i1", Liveness.LOST);
+        assertThat(after(SOON).heldBy("i1")).isEmpty();
+        judge("i0", Liveness.DOWN);
+        assertThat(after(Duration.ofMinutes(12)).heldBy("i0")).isEmpty();
+        assertShape(state.layout(), 3, 2);
+        assertThat(state.consumers()).doesNotContainKeys("i0", "i1");
+    }
+
+    @Test
+    void nothingIsGivenUpUntilItsReplacementIsCaughtUpAndDurable() {
+        create(4, 2, false);
+        List<Partition> before = after(SOON).partitions();
+        behind.add("i3");
+        set(2, 4);
+        assertThat(after(SOON).partitions()).isEqualTo(before);
+        behind.clear();
+        durable = false;
+        assertThat(after(SOON).partitions()).isEqualTo(before);
+        durable = true;
+        assertShape(after(SOON), 4, 2);
+
+        durable = false;
+        set(1, 4);
+        assertThat(after(SOON).partitions()).allMatch(each -> each.replicas().size() == 2);
+        durable = true;
+        assertShape(after(SOON), 4, 1);
+    }
+
+    @Test
+    void whatAnIndexerPassedBeforeItGainedAPartitionNoLongerCounts() {
+        create(1, AUTO, false);
+        Command early = new ConsumerCommand.Pass("i0", 0, Map.of(0, 100L));
+        state = state.apply(early);
+        assertThat(state.needed(0)).isEqualTo(100);
+
+        behind.add("i0");
+        set(AUTO, 2);
+        assertThat(after(SOON).next()).hasSize(2);
+        assertThat(state.needed(0)).isZero();
+        assertThatThrownBy(() -> state.apply(early)).hasMessageContaining("no consumer");
+    }
+}

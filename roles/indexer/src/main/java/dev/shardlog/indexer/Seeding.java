@@ -1,0 +1,98 @@
+package dev.shardlog.indexer;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Partition;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.store.IndexFiles;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.Worker;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Fills the folder of a partition that is being built with the snapshots of its parents: the partitions that have its shards
+ * now. A parent without one has let cleanup pass nothing, so its shards start from the log.
+ */
+final class Seeding {
+    /** Room for the merges of both the old copies and the new, as a share of the download. */
+    private static final double HEADROOM = 0.5;
+
+    private record Parent(Partition partition, Snapshot snapshot) {}
+
+    private record Source(Parent parent, SnapshotManifest manifest) {}
+
+    private final IndexerContext around;
+    private final Worker lane;
+    private final CheckedFolder folder;
+
+    Seeding(IndexerContext around, Worker lane, CheckedFolder folder) {
+        this.around = around;
+        this.lane = lane;
+        this.folder = folder;
+    }
+
+    /** Files that an earlier attempt left are kept. */
+    CompletableFuture<Done> run(ClusterState state, Partition child) {
+        List<CompletableFuture<Source>> sources = state.layout().partitions().stream()
+                .filter(partition -> partition.shards().stream().anyMatch(child::has))
+                .flatMap(partition -> Stream.ofNullable(Snapshot.of(state, partition))
+                        .map(snapshot -> new Parent(partition, snapshot)))
+                .map(parent -> reporting(parent, objectsOf(parent).manifestOf(parent.snapshot()))
+                        .thenApply(manifest -> new Source(parent, manifest)))
+                .toList();
+        return Futures.all(sources).thenCompose(this::download);
+    }
+
+    private CompletableFuture<Done> download(List<Source> sources) {
+        CompletableFuture<Done> all = lane.run(() -> makeRoom(sources));
+        for (Source source : sources) {
+            Parent parent = source.parent();
+            all = all.thenCompose(
+                    before -> reporting(parent, new Download(objectsOf(parent), lane, folder).add(source.manifest())));
+        }
+        return all;
+    }
+
+    /** A full disk would stop the copies that serve. */
+    private Done makeRoom(List<Source> sources) throws IOException {
+        Map<String, Long> missing = new HashMap<>();
+        sources.stream()
+                .flatMap(source -> source.manifest().files().stream())
+                .forEach(entry -> missing.put(entry.file().name(), entry.file().length()));
+        IndexFiles.keepOnly(folder, missing.keySet());
+        long needed = (long) (HEADROOM * sum(missing));
+        List.of(folder.listAll()).forEach(missing::remove);
+        needed += sum(missing);
+        long free = around.folders().freeBytes();
+        if (free < needed) {
+            throw Failure.retryable("a new partition needs %d MiB of disk, and %d are free"
+                    .formatted(Math.ceilDiv(needed, 1 << 20), free >> 20));
+        }
+        return Done.DONE;
+    }
+
+    private static long sum(Map<String, Long> lengths) {
+        return lengths.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private SnapshotObjects objectsOf(Parent parent) {
+        return new SnapshotObjects(around, parent.partition());
+    }
+
+    /** The parent's replicas replace a snapshot that is marked as damaged. */
+    private <T> CompletableFuture<T> reporting(Parent parent, CompletableFuture<T> read) {
+        return read.exceptionally(error -> {
+            Failure failure = Failure.of(error);
+            if (failure.kind() == Failure.Kind.GONE) {
+                parent.snapshot().markDamaged(around, parent.partition(), failure.getMessage());
+            }
+            throw failure;
+        });
+    }
+}
