@@ -23,7 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Runs {@code _search} and {@code _count}: parses the request, scatters it, and words the answer. It lives on a loop. */
 public final class Searching {
     /** A guess at the work of merging and wording a hit, besides its source. */
-    private static final int BYTES_PER_HIT = 64;
+    private static final int BYTES_PER_HIT = 32;
+
+    private static final int BYTES_PER_BUCKET = 3;
 
     private static final int PLANS = 3;
 
@@ -141,14 +143,18 @@ public final class Searching {
         });
     }
 
-    /** Sources are only copied, which is some ten times cheaper than parsing. A histogram can grow from nothing. */
+    /** Sources are only copied, which is some ten times cheaper than parsing. */
     private static long workOf(Search search, List<IndexerMessages.Part> parts) {
-        return search.aggregations().isEmpty()
-                ? parts.stream()
-                        .flatMap(part -> part.best().stream())
-                        .mapToLong(hit -> BYTES_PER_HIT + hit.document().source().length / 16)
-                        .sum()
-                : Long.MAX_VALUE;
+        long work = BYTES_PER_BUCKET
+                * AggregationMerger.bucketsIn(
+                        search.aggregations(),
+                        parts.stream().map(IndexerMessages.Part::aggregations).toList());
+        for (IndexerMessages.Part part : parts) {
+            for (IndexerMessages.Hit hit : part.best()) {
+                work += BYTES_PER_HIT + hit.document().source().length / 16;
+            }
+        }
+        return work;
     }
 
     private static ObjectNode withShards(ObjectNode json, View view) {

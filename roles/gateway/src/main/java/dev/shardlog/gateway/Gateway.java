@@ -25,6 +25,7 @@ import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
 import dev.shardlog.gateway.http.Gzip;
 import dev.shardlog.gateway.http.Permission;
+import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.log.ConsumerEndpoints;
@@ -73,6 +74,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Gzip gzip;
     private final RouteTable routes;
     private final Arrivals arrivals;
+
     private final Supplier<Reply> about;
 
     /** Call this on {@code loop}, where everything that is passed must live. */
@@ -99,6 +101,7 @@ public final class Gateway implements HttpServer.Handler {
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
         this.arrivals = new Arrivals(loop);
+        ReadAdmission admission = new ReadAdmission(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor, offload);
@@ -159,9 +162,9 @@ public final class Gateway implements HttpServer.Handler {
         routes.add(READ, "GET,POST /_refresh", replicas::refresh);
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
         IndexEndpoints.addTo(routes, new IndexClient(search.documents(), new DropLog(cluster)));
-        new GetEndpoints(search.documents(), offload).addTo(routes);
+        new GetEndpoints(search.documents(), offload).addTo(routes, admission);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
-        new SearchEndpoints(loop, search.searching(), offload).addTo(routes);
+        new SearchEndpoints(loop, search.searching(), offload).addTo(routes, admission);
     }
 
     @Override

@@ -60,7 +60,10 @@ final class SearchQueue {
         running--;
         servedNs += tookNs - chargedNs;
         measured = Math.min(measured + 1, MEMORY);
-        meanNs += (tookNs - meanNs) / measured;
+        // One stall must not make a short queue look like an overload.
+        double sampleNs =
+                measured == 1 ? (double) tookNs : Math.min((double) tookNs, COSTLY_TIMES * meanNs + COSTLY_NS);
+        meanNs += (sampleNs - meanNs) / measured;
     }
 
     Load load() {

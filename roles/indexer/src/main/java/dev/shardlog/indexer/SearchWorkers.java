@@ -160,12 +160,12 @@ final class SearchWorkers {
     private Worker lend(Deque<Worker> lanes, SearchQueue queue) {
         Worker lane = lanes.removeFirst();
         double chargedNs = queue.begin();
-        long startNs = loop.nowNs();
+        long startNs = loop.awakeNs();
         return new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
                 return lane.run(task).whenComplete((value, error) -> {
-                    queue.end(chargedNs, loop.nowNs() - startNs);
+                    queue.end(chargedNs, loop.awakeNs() - startNs);
                     lanes.addFirst(lane);
                     dispatch();
                 });

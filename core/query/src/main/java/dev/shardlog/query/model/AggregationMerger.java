@@ -9,11 +9,16 @@ import dev.shardlog.query.model.Aggregation.Figure;
 import dev.shardlog.query.model.Aggregation.Partial;
 import dev.shardlog.query.model.Aggregation.Summary;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +28,16 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Adds up what the indexers found for the aggregations of one search, and words it. */
 public final class AggregationMerger {
-    /**
-     * A bucket, with what each part gave for the aggregations within it.
-     *
-     * @param knownError the sum of the errors of the parts that have this bucket, and so cannot have left it out
-     */
-    private record Sum(long documents, long knownError, List<List<Partial>> children) {
-        static final Sum NOTHING = new Sum(0, 0, List.of());
+    /** A bucket, with what each part gave for the aggregations within it. */
+    private static final class Sum {
+        static final Sum NOTHING = new Sum();
+
+        long documents;
+
+        /** The sum of the errors of the parts that have this bucket, and so cannot have left it out. */
+        long knownError;
+
+        final List<List<Partial>> children = new ArrayList<>();
     }
 
     /** An object with a few members: its nodes, and their text. */
@@ -37,6 +45,9 @@ public final class AggregationMerger {
 
     private static final int STATS_BYTES = 1024;
     private static final int SUM_BYTES = 256;
+
+    /** Writing a bucket is so much dearer than adding one up. */
+    private static final int WRITING_TIMES = 4;
 
     private final boolean typedKeys;
     private final SearchMemory.Reservation memory;
@@ -65,12 +76,12 @@ public final class AggregationMerger {
                     * SUM_BYTES;
             memory.add((stats ? STATS_BYTES : OBJECT_BYTES) + textBytes(aggregation.name()) + sumBytes);
             ObjectNode json = into.putObject((typedKeys ? typeOf(aggregation.shape()) + "#" : "") + aggregation.name());
-            NavigableMap<Key, Sum> sums = sum(results);
+            Map<Key, Sum> sums = sum(results);
             List<Aggregation> children = aggregation.children();
             switch (aggregation.shape()) {
                 case Aggregation.Terms terms -> terms(json, terms, children, results, sums);
                 case Aggregation.Ranges ranges -> ranges(json, ranges, children, sums);
-                case Aggregation.Histogram histogram -> histogram(json, histogram, children, sums);
+                case Aggregation.Histogram histogram -> histogram(json, histogram, children, new TreeMap<>(sums));
                 case Aggregation.Filter _ -> fill(json, children, sums.getOrDefault(Key.of(0), Sum.NOTHING));
                 case Aggregation.Metric metric -> metric(json, metric, summarize(results));
             }
@@ -83,18 +94,60 @@ public final class AggregationMerger {
         return text == null ? 0 : 6L * text.length();
     }
 
-    private static NavigableMap<Key, Sum> sum(List<Partial> results) {
-        NavigableMap<Key, Sum> sums = new TreeMap<>();
+    /**
+     * About how many buckets {@link #write} will handle; {@link Integer#MAX_VALUE} if that is not easily told. A histogram
+     * can grow from nothing.
+     */
+    public static long bucketsIn(List<Aggregation> aggregations, List<List<Partial>> parts) {
+        double buckets = 0;
+        for (int i = 0; i < aggregations.size(); i++) {
+            Aggregation aggregation = aggregations.get(i);
+            if (!aggregation.children().isEmpty()) {
+                return Integer.MAX_VALUE;
+            }
+            List<Partial> results = at(i, parts);
+            buckets += WRITING_TIMES
+                    + results.stream()
+                            .mapToInt(result -> result.buckets().size())
+                            .sum();
+            buckets += WRITING_TIMES
+                    * switch (aggregation.shape()) {
+                        case Aggregation.Terms terms -> terms.size();
+                        case Aggregation.Ranges ranges -> ranges.spans().size();
+                        case Aggregation.Histogram histogram -> {
+                            DoubleSummaryStatistics steps = stepsOf(histogram, results);
+                            yield Math.max(0, steps.getMax() - steps.getMin());
+                        }
+                        case Aggregation.Filter _, Aggregation.Metric _ -> 0;
+                    };
+        }
+        return buckets < Integer.MAX_VALUE ? (long) buckets : Integer.MAX_VALUE;
+    }
+
+    /** The steps of a histogram's buckets, and of those bounds that it is extended to. */
+    private static DoubleSummaryStatistics stepsOf(Aggregation.Histogram histogram, List<Partial> results) {
+        DoubleSummaryStatistics steps = new DoubleSummaryStatistics();
+        DoubleStream.of(histogram.least(), histogram.greatest())
+                .filter(Double::isFinite)
+                .forEach(bound -> steps.accept(histogram.stepOf(bound, DoubleUnaryOperator.identity())));
+        for (Partial result : results) {
+            result.buckets()
+                    .forEach(bucket -> steps.accept(Values.real(bucket.key().number())));
+        }
+        return steps;
+    }
+
+    private static Map<Key, Sum> sum(List<Partial> results) {
+        Map<Key, Sum> sums = HashMap.newHashMap(
+                results.isEmpty() ? 0 : 2 * results.getFirst().buckets().size());
         for (Partial result : results) {
             for (Bucket bucket : result.buckets()) {
-                Sum before = sums.getOrDefault(bucket.key(), new Sum(0, 0, new ArrayList<>()));
-                before.children().add(bucket.children());
-                sums.put(
-                        bucket.key(),
-                        new Sum(
-                                before.documents() + bucket.documents(),
-                                before.knownError() + result.error(),
-                                before.children()));
+                Sum sum = sums.computeIfAbsent(bucket.key(), key -> new Sum());
+                sum.documents += bucket.documents();
+                sum.knownError += result.error();
+                if (!bucket.children().isEmpty()) {
+                    sum.children.add(bucket.children());
+                }
             }
         }
         return sums;
@@ -106,19 +159,27 @@ public final class AggregationMerger {
             List<Aggregation> children,
             List<Partial> results,
             Map<Key, Sum> sums) {
-        List<Bucket> shown = sums.entrySet().stream()
-                .filter(entry -> entry.getValue().documents() >= terms.minDocuments())
-                .map(entry -> forOrdering(entry.getKey(), entry.getValue(), children.size()))
-                .sorted(Aggregation.Terms.comparing(terms.order()))
-                .limit(terms.size())
-                .toList();
+        Comparator<Bucket> order = Aggregation.Terms.comparing(terms.order());
+        PriorityQueue<Bucket> first = new PriorityQueue<>(order.reversed());
+        sums.forEach((key, sum) -> {
+            if (sum.documents >= terms.minDocuments()) {
+                Bucket bucket = forOrdering(key, sum, children.size());
+                if (first.size() < terms.size()) {
+                    first.add(bucket);
+                } else if (!first.isEmpty() && order.compare(bucket, first.element()) < 0) {
+                    first.remove();
+                    first.add(bucket);
+                }
+            }
+        });
+        List<Bucket> shown = first.stream().sorted(order).toList();
         long error = terms.keepsCommonest()
                 ? results.stream().mapToLong(Partial::error).sum()
                 : 0;
         boolean settled = error == 0 || isSettled(terms, shown, sums, error);
         improvable |= !settled && terms.thoroughCandidates() > terms.candidates();
         long all = results.stream().mapToLong(Partial::otherDocuments).sum()
-                + sums.values().stream().mapToLong(Sum::documents).sum();
+                + sums.values().stream().mapToLong(sum -> sum.documents).sum();
         json.put("doc_count_error_upper_bound", settled ? 0 : error);
         json.put(
                 "sum_other_doc_count",
@@ -137,16 +198,18 @@ public final class AggregationMerger {
         long bar = shown.size() == terms.size() ? shown.getLast().documents() : terms.minDocuments();
         return error < bar
                 && sums.values().stream()
-                        .allMatch(sum -> sum.knownError() == error || sum.documents() + error - sum.knownError() < bar);
+                        .allMatch(sum -> sum.knownError == error || sum.documents + error - sum.knownError < bar);
     }
 
     private static Bucket forOrdering(Key key, Sum sum, int children) {
         return new Bucket(
                 key,
-                sum.documents(),
-                IntStream.range(0, children)
-                        .mapToObj(child -> new Partial(List.of(), 0, 0, summarize(at(child, sum.children()))))
-                        .toList());
+                sum.documents,
+                children == 0
+                        ? List.of()
+                        : IntStream.range(0, children)
+                                .mapToObj(child -> new Partial(List.of(), 0, 0, summarize(at(child, sum.children))))
+                                .toList());
     }
 
     private void ranges(ObjectNode json, Aggregation.Ranges ranges, List<Aggregation> children, Map<Key, Sum> sums) {
@@ -186,7 +249,7 @@ public final class AggregationMerger {
         }
         JsonNode list = histogram.keyed() ? json.putObject("buckets") : json.putArray("buckets");
         sums.forEach((step, sum) -> {
-            if (sum.documents() >= histogram.minDocuments()) {
+            if (sum.documents >= histogram.minDocuments()) {
                 double key = histogram.edgeOf(Values.real(step.number()));
                 fill(add(list, Double.toString(key)).put("key", key), children, sum);
             }
@@ -202,7 +265,7 @@ public final class AggregationMerger {
             throw Aggregation.tooManyBuckets();
         }
         memory.add(OBJECT_BYTES);
-        write(bucket.put("doc_count", sum.documents()), children, sum.children());
+        write(bucket.put("doc_count", sum.documents), children, sum.children);
     }
 
     private static void metric(ObjectNode json, Aggregation.Metric metric, Summary summary) {

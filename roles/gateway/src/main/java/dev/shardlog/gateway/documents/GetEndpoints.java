@@ -8,6 +8,7 @@ import dev.shardlog.client.api.ApiError;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
+import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
@@ -54,14 +55,14 @@ public final class GetEndpoints {
         this.offload = offload;
     }
 
-    public void addTo(RouteTable routes) {
+    public void addTo(RouteTable routes, ReadAdmission admission) {
         // Every get is real-time, which also serves a client that would accept less.
         String[] parameters = Stream.concat(SourceOptions.PARAMETERS.stream(), Stream.of("realtime"))
                 .toArray(String[]::new);
-        routes.add(READ, "GET /{index}/_doc/{id}", this::get, parameters);
-        routes.add(READ, "GET /{index}/_source/{id}", this::source, parameters);
-        routes.addWithBody(READ, "GET,POST /_mget", this::getMany, parameters);
-        routes.addWithBody(READ, "GET,POST /{index}/_mget", this::getMany, parameters);
+        routes.add(READ, "GET /{index}/_doc/{id}", admission.guarding(this::get), parameters);
+        routes.add(READ, "GET /{index}/_source/{id}", admission.guarding(this::source), parameters);
+        routes.addWithBody(READ, "GET,POST /_mget", admission.guarding(this::getMany), parameters);
+        routes.addWithBody(READ, "GET,POST /{index}/_mget", admission.guarding(this::getMany), parameters);
     }
 
     private CompletableFuture<Reply> get(ApiCall call) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.ReadAdmission;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.gateway.http.StrictJson;
@@ -50,13 +51,20 @@ public final class SearchEndpoints {
         this.offload = offload;
     }
 
-    public void addTo(RouteTable routes) {
+    public void addTo(RouteTable routes, ReadAdmission admission) {
         for (String prefix : List.of("GET,POST ", "GET,POST /{index}")) {
             routes.addWithBody(
-                    READ, prefix + "/_search", this::search, SearchParameters.FOR_SEARCH.toArray(String[]::new));
+                    READ,
+                    prefix + "/_search",
+                    admission.guarding(this::search),
+                    SearchParameters.FOR_SEARCH.toArray(String[]::new));
             routes.addWithBody(
-                    READ, prefix + "/_count", this::count, SearchParameters.FOR_COUNT.toArray(String[]::new));
-            routes.addWithBody(READ, prefix + "/_msearch", this::multiSearch, "typed_keys", "search_type");
+                    READ,
+                    prefix + "/_count",
+                    admission.guarding(this::count),
+                    SearchParameters.FOR_COUNT.toArray(String[]::new));
+            routes.addWithBody(
+                    READ, prefix + "/_msearch", admission.guarding(this::multiSearch), "typed_keys", "search_type");
         }
     }
 

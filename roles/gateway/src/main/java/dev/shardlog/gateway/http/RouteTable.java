@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Finds a request's endpoint. A parameter or a body that the endpoint does not take is refused, never ignored. */
 public final class RouteTable {
@@ -45,8 +44,11 @@ public final class RouteTable {
             boolean takesBody,
             Endpoint endpoint) {
         boolean fits(List<String> requested) {
-            return parts.size() == requested.size()
-                    && IntStream.range(0, parts.size()).allMatch(i -> fits(parts.get(i), requested.get(i)));
+            boolean fits = parts.size() == requested.size();
+            for (int i = 0; fits && i < parts.size(); i++) {
+                fits = fits(parts.get(i), requested.get(i));
+            }
+            return fits;
         }
 
         /** Names that start with an underscore belong to the API, so they are never taken for an index. */

@@ -24,9 +24,13 @@ final class Fields {
 
     /** Appends ASCII as it is. */
     Fields raw(byte[] text) {
-        reserve(text.length);
-        System.arraycopy(text, 0, bytes, size, text.length);
-        size += text.length;
+        return raw(text, 0, text.length);
+    }
+
+    Fields raw(byte[] text, int from, int length) {
+        reserve(length);
+        System.arraycopy(text, from, bytes, size, length);
+        size += length;
         return this;
     }
 

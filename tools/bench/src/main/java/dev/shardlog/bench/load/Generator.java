@@ -22,6 +22,10 @@ import java.util.stream.IntStream;
  */
 public final class Generator {
     private static final double WRITES_PER_S_PER_LANE = 100_000;
+
+    /** The retail catalog draws each word of each document. */
+    private static final double RETAIL_WRITES_PER_S_PER_LANE = 40_000;
+
     private static final int PRELOAD_BATCH_WRITES = 500;
     private static final int PRELOAD_BATCHES_IN_FLIGHT = 16;
 
@@ -95,8 +99,9 @@ public final class Generator {
         this.stage = stage;
         this.traffic = traffic;
         double writesPerSPerZone = stage.scenario().rate().peak() / stage.part().count() / traffic.zones();
+        double perLane = stage.scenario().catalog() == null ? WRITES_PER_S_PER_LANE : RETAIL_WRITES_PER_S_PER_LANE;
         int laneCount = Math.clamp(
-                Math.max(1, (long) Math.ceil(writesPerSPerZone / WRITES_PER_S_PER_LANE)) * traffic.zones(),
+                Math.max(1, (long) Math.ceil(writesPerSPerZone / perLane)) * traffic.zones(),
                 1,
                 stage.scenario().producers().stream()
                         .mapToInt(Scenario.Producers::count)

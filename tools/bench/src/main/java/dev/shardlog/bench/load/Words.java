@@ -20,7 +20,29 @@ final class Words {
 
     private Words() {}
 
+    /** Generators draw millions of words a second, so they copy them from here: | length 1 | letters |. */
+    private static final class Table {
+        static final int WORDS = 1 << 19;
+        static final int SLOT_BYTES = 20;
+        static final byte[] SLOTS = new byte[WORDS * SLOT_BYTES];
+
+        static {
+            for (int rank = 0; rank < WORDS; rank++) {
+                byte[] word = compose(new Fields(SLOT_BYTES), rank).finish();
+                SLOTS[rank * SLOT_BYTES] = (byte) word.length;
+                System.arraycopy(word, 0, SLOTS, rank * SLOT_BYTES + 1, word.length);
+            }
+        }
+
+        private Table() {}
+    }
+
     static Fields append(Fields fields, int rank) {
+        int at = rank * Table.SLOT_BYTES;
+        return rank < Table.WORDS ? fields.raw(Table.SLOTS, at + 1, Table.SLOTS[at]) : compose(fields, rank);
+    }
+
+    private static Fields compose(Fields fields, int rank) {
         for (int rest = rank; rest >= 0; rest = rest / SYLLABLES.length - 1) {
             fields.raw(SYLLABLES[rest % SYLLABLES.length]);
         }

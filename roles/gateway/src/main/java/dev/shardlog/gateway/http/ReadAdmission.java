@@ -1,0 +1,90 @@
+package dev.shardlog.gateway.http;
+
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Refuses gets and searches while they are more than the gateway's own loop can take. Its queue is in the sockets, and shows
+ * only as late timers. A token that takes much less of the loop than the others is spared.
+ */
+public final class ReadAdmission {
+    private static final Duration TICK = Duration.ofMillis(25);
+
+    /** From one tick to the next. In an overload, the rest of a turn that has taken so long only refuses. */
+    private static final Duration LATE = Duration.ofMillis(50);
+
+    /** So many late ticks in a row are an overload. Fewer may be a pause, and the burst after it. */
+    private static final int LATE_TICKS = 4;
+
+    private static final Duration OVERLOAD_LASTS = Duration.ofSeconds(1);
+
+    /** What a request costs besides its reply, as bytes of one. */
+    private static final long REQUEST_BYTES = 16 << 10;
+
+    /** With less than this for a tick, it is not reads that hold the loop up, and refusing them would not help. */
+    private static final long BUSY_BYTES = 1 << 20;
+
+    private final Loop loop;
+
+    /** By token: the cost of its recent replies. Each tick halves it. */
+    private final Map<String, Long> costs = new HashMap<>();
+
+    private long tickedNs;
+    private int lateTicks;
+    private long overloadEndsNs;
+    private long evenCost;
+
+    public ReadAdmission(Loop loop) {
+        this.loop = loop;
+
+        this.tickedNs = loop.nowNs();
+        this.overloadEndsNs = tickedNs;
+        loop.every(TICK, this::tick);
+    }
+
+    public RouteTable.Endpoint guarding(RouteTable.Endpoint reads) {
+        return call -> {
+            String token = call.caller().name();
+            admit(token);
+            return reads.answer(call).thenApply(reply -> {
+                served(token, reply.body().length);
+                return reply;
+            });
+        };
+    }
+
+    /** Throws {@code OVERLOADED} if there is no time for a read of this token. */
+    public void admit(String token) {
+        if (isOverloaded() && isLate() && costs.getOrDefault(token, 0L) >= evenCost / 2) {
+            throw new Failure(Failure.Kind.OVERLOADED, "this node gets more reads than it has time for");
+        }
+    }
+
+    public void served(String token, int replyBytes) {
+        costs.merge(token, REQUEST_BYTES + replyBytes, Long::sum);
+    }
+
+    private void tick() {
+        long all = costs.values().stream().mapToLong(Long::longValue).sum();
+        lateTicks = isLate() && all >= BUSY_BYTES ? lateTicks + 1 : 0;
+        tickedNs = loop.nowNs();
+        if (lateTicks >= (isOverloaded() ? 1 : LATE_TICKS)) {
+            overloadEndsNs = tickedNs + OVERLOAD_LASTS.toNanos();
+        }
+        evenCost = all / Math.max(1, costs.size());
+        costs.replaceAll((token, cost) -> cost / 2);
+        costs.values().removeIf(cost -> cost == 0);
+    }
+
+    private boolean isLate() {
+        return loop.hasElapsed(tickedNs, LATE);
+    }
+
+    /** No tick runs in a long turn, so that does not end an overload. */
+    private boolean isOverloaded() {
+        return tickedNs - overloadEndsNs < 0;
+    }
+}

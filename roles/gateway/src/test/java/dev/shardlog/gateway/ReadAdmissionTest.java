@@ -1,0 +1,90 @@
+package dev.shardlog.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.gateway.http.ReadAdmission;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A loop in simulated time that can serve 2,000 reads a second, and in each turn takes all that have come. */
+class ReadAdmissionTest {
+    private static final long READ_NS = 500_000;
+    private static final long REFUSAL_NS = 20_000;
+
+    private record Read(String token, long sentNs) {}
+
+    private record Result(String token, boolean served, double tookMs) {}
+
+    private final World world = new World(1);
+    private final SimNode node = world.start("gateway");
+    private final ReadAdmission admission = new ReadAdmission(node);
+    private final List<Read> sockets = new ArrayList<>();
+    private final List<Result> results = new ArrayList<>();
+
+    private void send(String token, int perS) {
+        world.after(Duration.ofNanos(1_000_000_000 / perS), () -> {
+            sockets.add(new Read(token, world.nowNs()));
+            send(token, perS);
+        });
+    }
+
+    /** Timers run only between turns. */
+    private void turn() {
+        Deque<Read> ready = new ArrayDeque<>(sockets);
+        sockets.clear();
+        take(ready);
+    }
+
+    private void take(Deque<Read> ready) {
+        Read read = ready.poll();
+        if (read == null) {
+            node.resume();
+            node.schedule(Duration.ofNanos(50_000), this::turn);
+            return;
+        }
+        node.pause();
+        boolean served = true;
+        try {
+            admission.admit(read.token());
+            admission.served(read.token(), 30_000);
+        } catch (Failure refused) {
+            served = false;
+        }
+        long busyNs = served ? READ_NS : REFUSAL_NS;
+        results.add(new Result(read.token(), served, (world.nowNs() + busyNs - read.sentNs()) / 1e6));
+        world.after(Duration.ofNanos(busyNs), () -> take(ready));
+    }
+
+    @Test
+    void threeTimesTheReadsAreCutToWhatTheLoopCanTakeAndASmallUserIsSpared() {
+        send("flood", 6000);
+        send("shop", 100);
+        node.execute(this::turn);
+        world.runFor(Duration.ofSeconds(5));
+        results.clear();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(results.stream().filter(Result::served).count()).isGreaterThan((long) (0.85 * 5 * 2000));
+        assertThat(results.stream().mapToDouble(Result::tookMs).max().orElseThrow())
+                .isLessThan(100);
+        assertThat(results.stream().filter(result -> result.token().equals("shop")))
+                .allMatch(Result::served);
+    }
+
+    @Test
+    void aPauseRefusesNothing() {
+        send("shop", 500);
+        node.execute(this::turn);
+        world.after(Duration.ofSeconds(1), () -> node.cpu().occupy(1_000_000_000));
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(results.stream().filter(result -> !result.served()).count()).isZero();
+    }
+}
