@@ -71,7 +71,7 @@ public final class Indexer {
                 presence.name(),
                 loop,
                 metadata,
-                log,
+                ChangeStream.ENABLED ? new ChangeStream(loop, network, log) : log,
                 bucket,
                 folders,
                 new PageCache(tuning.pageBytes()),

@@ -7,6 +7,7 @@ import dev.shardlog.indexer.Positions;
 import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Fitness;
 import dev.shardlog.indexer.segments.SegmentMessages.Status;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -138,6 +139,10 @@ public final class Indexing {
             node.counts.merged += built.documents();
         }
         return offers.install(built, inverted && !peers.isEmpty());
+    }
+
+    public @Nullable Address leader() {
+        return leader == null ? null : leader.member.address();
     }
 
     /** A search waits for the writes below these positions. */
