@@ -16,14 +16,6 @@ import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
-import dev.shardlog.documents.mapping.Mapping;
-import dev.shardlog.documents.writes.Document;
-import dev.shardlog.documents.writes.StoredDocument;
-import dev.shardlog.index.sources.Row;
-import dev.shardlog.protocol.Op;
-import dev.shardlog.protocol.Write;
-import dev.shardlog.runtime.Bytes;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,10 +73,6 @@ final class Applier {
 
     private String lastFailure = "";
     private boolean waiting;
-    private final ByteBuffersDataOutput stream = ByteBuffersDataOutput.newResettableInstance();
-    private final List<ChangeStream.Chunk> chunks = new ArrayList<>();
-    private ClusterState latest = ClusterState.UNCREATED;
-    private boolean streaming;
     private long mostPendingBytes = Long.MAX_VALUE;
 
     /** Whether a change of the store has failed half way. A checkpoint of that would apply some writes twice. */
@@ -123,7 +111,6 @@ final class Applier {
 
     private Progress applyAndShow(ClusterState state, List<Work> works, boolean proposes) throws IOException {
         Effects effects = new Effects(store.documents(), mappings, state);
-        latest = state;
         int writes = 0;
         waiting = false;
         lastFailure = "";
@@ -192,7 +179,6 @@ final class Applier {
         int slot = work.slot();
         int shard = partition.shards().get(slot);
         int failed = 0;
-        long from = positions[slot];
         for (int i = 0; i < records.size(); i++) {
             LogRecord record = records.get(i);
             if (record.position() < positions[slot]) {
@@ -202,10 +188,7 @@ final class Applier {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
-            Outcome outcome = record.rules() >= ChangeStream.AMEND ? replay(slot, record) : effects.apply(record);
-            if (outcome != null && streaming) {
-                ChangeStream.write(stream, decided(slot, record, outcome));
-            }
+            Outcome outcome = effects.apply(record);
             if (outcome == null) {
                 waiting = true;
                 if (proposes) {
@@ -221,60 +204,7 @@ final class Applier {
             outcomes.add(outcome);
             positions[slot]++;
         }
-        if (stream.size() > 0) {
-            byte[] bytes = stream.toArrayCopy();
-            stream.reset();
-            chunks.add(new ChangeStream.Chunk(shard, from, positions[slot], Bytes.crc32c(bytes, 0, bytes.length), bytes));
-        }
         return failed;
-    }
-
-    /** Between rounds, with whether the next is to record its changes. */
-    List<ChangeStream.Chunk> takeChunks(boolean more) {
-        List<ChangeStream.Chunk> taken = List.copyOf(chunks);
-        chunks.clear();
-        streaming = more;
-        return taken;
-    }
-
-    private LogRecord decided(int slot, LogRecord record, Outcome outcome) throws IOException {
-        Row amended = store.takeAmended();
-        Write write = record.write();
-        String scope = notes.get(slot).scopeOf(write.index());
-        if (outcome.kind() != Outcome.Kind.ACCEPTED || scope == null || record.rules() >= ChangeStream.AMEND) {
-            return record;
-        }
-        byte[] version = new byte[Long.BYTES];
-        if (amended != null && amended.seqNo() == record.position() && amended.scope().equals(scope)) {
-            Bytes.putLong(version, 0, amended.version());
-            Write change = new Write(write.op(), scope, write.id(), amended.skeleton(), version);
-            return new LogRecord(record.position(), record.timestamp(), change, ChangeStream.AMEND);
-        }
-        StoredDocument now = write.op() == Op.UPSERT ? store.documents().locate(scope, write.id()) : null;
-        if (now == null) {
-            return record;
-        }
-        Bytes.putLong(version, 0, now.version());
-        Write whole = new Write(write.op(), scope, write.id(), now.whole().source(), version);
-        return new LogRecord(record.position(), record.timestamp(), whole, ChangeStream.PUT);
-    }
-
-    /** Null if this copy does not know the mapping yet. */
-    private @Nullable Outcome replay(int slot, LogRecord record) throws IOException {
-        Write write = record.write();
-        Mapping mapping = mappings.find(latest, write.index());
-        if (mapping == null) {
-            return null;
-        }
-        notes.get(slot).advance(record.timestamp());
-        long version = Bytes.getLong(write.conditions(), 0);
-        if (record.rules() == ChangeStream.AMEND) {
-            store.documents().amend(mapping, write.id(), version, record.position(), write.doc());
-        } else {
-            store.documents()
-                    .put(partition.shards().get(slot), mapping, write.id(), new Document(write.id(), version, record.position(), write.doc()));
-        }
-        return Outcome.ACCEPTED;
     }
 
     /** Reads a document of the index that has this name at the shard's present position. */

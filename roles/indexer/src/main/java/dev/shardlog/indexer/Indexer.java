@@ -71,7 +71,7 @@ public final class Indexer {
                 presence.name(),
                 loop,
                 metadata,
-                ChangeStream.ENABLED ? new ChangeStream(loop, network, log) : log,
+                log,
                 bucket,
                 folders,
                 new PageCache(tuning.pageBytes()),

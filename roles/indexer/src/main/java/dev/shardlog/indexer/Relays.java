@@ -69,7 +69,7 @@ final class Relays implements RelayedReader.Routes {
                 .filter(Objects::nonNull)
                 .filter(copy -> copy.up() && copy.zone().equals(self.zone()))
                 .toList();
-        if (copies.size() < 2 || Boolean.getBoolean("shardlog.trial.direct")) {
+        if (copies.size() < 2) {
             return;
         }
         Map<Member, List<Integer>> byWriter = new TreeMap<>(comparing(Member::name));

@@ -153,10 +153,6 @@ final class Replica implements LocalCopy {
                 lag.update(searchable);
             }
             indexing.update();
-            if (around.log() instanceof ChangeStream stream) {
-                stream.follow(partition.shards(), indexing.leader());
-                stream.publish(applier.takeChunks(indexing.leader() == null));
-            }
             jobs.update(standing);
             if (progress.proposal() != null) {
                 extendMapping(progress.proposal());

@@ -74,9 +74,6 @@ final class DocumentTable implements Documents {
 
     private @Nullable Lookup last;
 
-    @Nullable
-    Row lastAmended;
-
     DocumentTable(
             ShownDocuments shown,
             PendingDocuments pending,
@@ -145,7 +142,6 @@ final class DocumentTable implements Documents {
     }
 
     private void amend(Found old, Row row, Mapping mapping) throws IOException {
-        lastAmended = row;
         if (old.place != null) {
             shown.change(old.place, row, mapping);
         } else {

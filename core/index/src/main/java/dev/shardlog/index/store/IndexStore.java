@@ -6,7 +6,6 @@ import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
-import dev.shardlog.index.sources.Row;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -242,13 +241,6 @@ public final class IndexStore {
     /** Whether what was opened is an earlier release's commit, with nothing applied since. Any thread may call. */
     public boolean isInherited() {
         return inherited;
-    }
-
-    /** The document that has kept its text through a write since the last call, if any. */
-    public @Nullable Row takeAmended() {
-        Row row = table.lastAmended;
-        table.lastAmended = null;
-        return row;
     }
 
     public Documents documents() {

@@ -7,7 +7,6 @@ import dev.shardlog.indexer.Positions;
 import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Fitness;
 import dev.shardlog.indexer.segments.SegmentMessages.Status;
-import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -139,10 +138,6 @@ public final class Indexing {
             node.counts.merged += built.documents();
         }
         return offers.install(built, inverted && !peers.isEmpty());
-    }
-
-    public @Nullable Address leader() {
-        return leader == null ? null : leader.member.address();
     }
 
     /** A search waits for the writes below these positions. */
