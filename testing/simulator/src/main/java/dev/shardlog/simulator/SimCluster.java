@@ -32,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Every role but the bundled object store, on simulated hosts. */
@@ -73,7 +74,7 @@ public final class SimCluster {
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
     private final boolean servesHttp;
-    private final int zones;
+    private final UnaryOperator<String> zones;
     private List<Address> members;
     private final List<Consumer<ClusterState>> watchers = new ArrayList<>();
     private ClusterState newest = ClusterState.UNCREATED;
@@ -85,6 +86,17 @@ public final class SimCluster {
 
     /** Deals each role's nodes out to so many {@code zones}. */
     public SimCluster(World world, Shape shape, String backend, int zones) {
+        this(
+                world,
+                shape,
+                backend,
+                name -> zones == 0
+                        ? name
+                        : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zones);
+    }
+
+    /** @param zones gives a node's zone by its name */
+    public SimCluster(World world, Shape shape, String backend, UnaryOperator<String> zones) {
         this.zones = zones;
         this.world = world;
         this.bucket = new SimBucket(world);
@@ -185,7 +197,7 @@ public final class SimCluster {
     }
 
     private String zoneOf(String name) {
-        return zones == 0 ? name : "zone-" + Integer.parseInt(name.substring(name.lastIndexOf('-') + 1)) % zones;
+        return zones.apply(name);
     }
 
     /** The nodes that share a zone with this one, itself included. */

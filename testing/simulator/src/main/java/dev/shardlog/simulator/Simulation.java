@@ -38,6 +38,11 @@ public final class Simulation {
         return seed % 5 == 1;
     }
 
+    /** In half the seeds the indexers share a zone, and so their segments and their reading of the log. */
+    private static String zoneOf(String name, long seed) {
+        return seed / 10 % 2 == 0 && name.startsWith("indexer-") ? "search" : name;
+    }
+
     /** Throws an {@link AssertionError} that tells the story, if any promise is broken. */
     public static Summary run(long seed) {
         World world = new World(seed);
@@ -59,8 +64,11 @@ public final class Simulation {
                 RETENTIONS.get(random.nextInt(RETENTIONS.size())));
         List<String> story = List.of();
         try {
-            SimCluster cluster =
-                    new SimCluster(world, shape, random.nextBoolean() ? SimCluster.BROKERS : SimCluster.OBJECTS);
+            SimCluster cluster = new SimCluster(
+                    world,
+                    shape,
+                    random.nextBoolean() ? SimCluster.BROKERS : SimCluster.OBJECTS,
+                    name -> zoneOf(name, seed));
             ChainWatch chains = new ChainWatch();
             cluster.watch(chains);
             cluster.bucket().setSpeed(random.nextBoolean() ? SimBucket.Speed.S3 : SimBucket.Speed.LOCAL);
