@@ -56,6 +56,10 @@ groups:
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.backend }} will be full within four hours. See 'shardlog consumers'."}
+      - alert: ShardlogCompactionFallsBehind
+        expr: min_over_time(shardlog_node_compaction_backlog_bytes[1h]) > 10e9
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} does not keep up with packing its objects. Add an object-log service."}
       - alert: ShardlogConsumerHoldsBackCleanup
         expr: max by (consumer) (shardlog_consumer_overdue_bytes) > 50e9
         for: 15m

@@ -9,6 +9,8 @@
  * <ul>
  *   <li><b>Append.</b> {@code UploadIntake} puts each segment's blocks in order, {@code Uploader} stores many segments in
  *       one object, and {@code Fences} is asked before anything is confirmed.
+ *   <li><b>Regroup.</b> {@code WindowWriter} stores the last seconds again from {@code RecentRuns}, sorted by segment.
+ *       {@code Standby} follows the windows of the service that this one would succeed.
  *   <li><b>Find.</b> Every object starts with a {@code Table}. A {@code ObjectIndex} holds the tables of one incarnation's
  *       shared objects, and a {@code BucketScan} rebuilds it from the store. What a late listing leaves out, {@code
  *       GapSearch} finds by the rules of the {@code Watermark}.
@@ -19,7 +21,7 @@
  * </ul>
  *
  * <p>One rule makes every race between these safe: an object is deleted only when each run in it is dead, lies beyond
- * a recorded end, or belongs to an ended segment and is stored in a pack. So nothing that an open segment's tail could
- * rest on is ever deleted, not even a second copy, and cleanup needs no lock and no fence.
+ * a recorded end, belongs to an ended segment and is stored in a pack, or is stored in a window and named by the
+ * watermark. So a sealer either finds an open segment's tail or knows that it has not, and cleanup needs no lock and no fence.
  */
 package dev.shardlog.objectlog;

@@ -1,13 +1,13 @@
 package dev.shardlog.bucket;
 
+import dev.shardlog.runtime.PeerHealth;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** Spreads calls over equivalent endpoints, and keeps them away from one that refuses or has gone quiet. */
 final class EndpointSelector {
-    /** A wrong doubt only shifts load for a moment, so this is short. */
-    private static final long SILENCE_NS = Duration.ofMillis(300).toNanos();
 
     private static final long AT_ONCE_NS = Duration.ofMillis(5).toNanos();
 
@@ -15,29 +15,31 @@ final class EndpointSelector {
 
     private final int[] outstanding;
     private final boolean[] failed;
-    private final long[] quietSinceNs;
+    private final IntFunction<PeerHealth.Standing> standings;
     private Put lastPut = new Put("", 0, 0);
     private int turn;
 
-    EndpointSelector(int endpoints, int firstTurn) {
+    EndpointSelector(int endpoints, int firstTurn, IntFunction<PeerHealth.Standing> standings) {
         outstanding = new int[endpoints];
         failed = new boolean[endpoints];
-        quietSinceNs = new long[endpoints];
+        this.standings = standings;
         turn = firstTurn;
     }
 
-    /** The least busy of the endpoints in least doubt. Equals take turns. */
-    int choose(long nowNs) {
-        return choose(endpoint -> true, nowNs);
+    /** The least busy of the endpoints in best standing. Equals take turns. */
+    int choose() {
+        return choose(endpoint -> true);
     }
 
     /** The same, but a holder of the key comes first, which spares the bundled store a hop and does no harm elsewhere. */
-    int choose(String key, long nowNs) {
-        return choose(endpoint -> Holders.include(endpoint, outstanding.length, key), nowNs);
+    int choose(String key) {
+        return choose(endpoint -> Holders.include(endpoint, outstanding.length, key));
     }
 
-    private int choose(IntPredicate preferred, long nowNs) {
-        Comparator<Integer> rank = Comparator.<Integer>comparingInt(endpoint -> doubt(endpoint, nowNs))
+    private int choose(IntPredicate preferred) {
+        // One that refuses at once is never busy, so among suspects it must come last.
+        Comparator<Integer> rank = Comparator.<Integer, PeerHealth.Standing>comparing(standings::apply)
+                .thenComparing(endpoint -> failed[endpoint] && standings.apply(endpoint) == PeerHealth.Standing.SUSPECT)
                 .thenComparing(endpoint -> !preferred.test(endpoint))
                 .thenComparingInt(endpoint -> outstanding[endpoint]);
         turn = (turn + 1) % outstanding.length;
@@ -54,32 +56,17 @@ final class EndpointSelector {
     /** A PUT sent twice at once goes to one endpoint, which can then store it once. A later copy goes its own way. */
     int chooseForPut(String key, long nowNs) {
         if (!key.equals(lastPut.key()) || nowNs - lastPut.atNs() > AT_ONCE_NS) {
-            lastPut = new Put(key, choose(key, nowNs), nowNs);
+            lastPut = new Put(key, choose(key), nowNs);
         }
         return lastPut.endpoint();
     }
 
-    void began(int endpoint, long nowNs) {
-        if (outstanding[endpoint]++ == 0) {
-            quietSinceNs[endpoint] = nowNs;
-        }
+    void began(int endpoint) {
+        outstanding[endpoint]++;
     }
 
-    void ended(int endpoint, boolean healthy, long nowNs) {
+    void ended(int endpoint, boolean healthy) {
         outstanding[endpoint]--;
         failed[endpoint] = !healthy;
-        quietSinceNs[endpoint] = nowNs;
-    }
-
-    /** An endpoint in doubt gets no calls, so only a probe can clear it. */
-    boolean isInDoubt(int endpoint, long nowNs) {
-        return doubt(endpoint, nowNs) > 0;
-    }
-
-    private int doubt(int endpoint, long nowNs) {
-        if (failed[endpoint]) {
-            return 2;
-        }
-        return outstanding[endpoint] > 0 && nowNs - quietSinceNs[endpoint] > SILENCE_NS ? 1 : 0;
     }
 }

@@ -6,6 +6,7 @@ import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.PeerHealth;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
@@ -49,6 +50,8 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private static final int MAX_CALLS = 1024;
 
     private static final Duration PROBE_PERIOD = Duration.ofMillis(500);
+    private static final Duration LONGEST_PROBATION = Duration.ofSeconds(4);
+
     /** S3 closes a connection that has been idle for about 20 s, and the SDK's pool one idle for 5 s. */
     private static final Duration WARM_PERIOD = Duration.ofSeconds(4);
 
@@ -63,7 +66,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final Duration timeout;
     private final Route route;
     private final EndpointSelector steering;
-    private final boolean[] probing;
+    private final PeerHealth<Integer> health;
     private final CallPool general;
     private volatile CallPool uploads;
     private int calls;
@@ -87,14 +90,17 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         this.config = config;
         this.root = cluster + "/";
         int endpoints = config.endpoints().size();
-        this.steering = new EndpointSelector(endpoints, loop.random().nextInt(endpoints));
-        this.probing = new boolean[endpoints];
+        this.health = new PeerHealth<>(
+                loop,
+                new PeerHealth.Policy(
+                        loop.timings().endpointSilence(), 1, PROBE_PERIOD, PROBE_PERIOD, LONGEST_PROBATION),
+                this::probe);
+        this.steering = new EndpointSelector(endpoints, loop.random().nextInt(endpoints), health::standingOf);
         this.general = new CallPool("s3-calls", config, MAX_CALLS, timeout);
         this.uploads = general;
         loop.execute(() -> {
             // The SDK takes some hundreds of milliseconds to load what a first call needs.
             loop.detach(get(WARM_UP_KEY).thenCompose(any -> list(WARM_UP_KEY, "")));
-            loop.every(PROBE_PERIOD, this::probeDoubted);
         });
     }
 
@@ -124,7 +130,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     }
 
     private CompletableFuture<Done> touchUploads() {
-        return call(uploads, steering.choose(loop.nowNs()), this::headBucket);
+        return call(uploads, steering.choose(), this::headBucket);
     }
 
     /** The value of the header {@code x-amz-checksum-crc32c}. */
@@ -178,7 +184,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private CompletableFuture<Optional<byte[]>> fetch(String key, @Nullable String range) {
         return call(
                 general,
-                steering.choose(root + key, loop.nowNs()),
+                steering.choose(root + key),
                 s3 -> s3.getObject(
                                 get -> get.bucket(config.name()).key(root + key).range(range), new WholeBody())
                         .thenApply(Optional::of)
@@ -245,18 +251,21 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         return s3.headBucket(head -> head.bucket(config.name())).thenApply(found -> Done.DONE);
     }
 
-    private void probeDoubted() {
-        for (int each = 0; each < probing.length && probing.length > 1; each++) {
-            int endpoint = each;
-            if (!probing[endpoint] && steering.isInDoubt(endpoint, loop.nowNs())) {
-                probing[endpoint] = true;
-                loop.after(call(general, endpoint, this::headBucket), () -> probing[endpoint] = false);
-            }
+    /** The call itself tells {@link #health} if the endpoint is to blame for a failure. */
+    private CompletableFuture<?> probe(int endpoint) {
+        if (closed) {
+            health.forget(endpoint);
         }
+        return call(general, endpoint, this::headBucket).handle((done, error) -> {
+            if (health.standingOf(endpoint) == PeerHealth.Standing.SUSPECT) {
+                throw Failure.unknown(health.reasonOf(endpoint));
+            }
+            return Done.DONE;
+        });
     }
 
     private <T> CompletableFuture<T> call(Function<S3AsyncClient, CompletableFuture<T>> request) {
-        return call(general, steering.choose(loop.nowNs()), request);
+        return call(general, steering.choose(), request);
     }
 
     private <T> CompletableFuture<T> call(
@@ -268,15 +277,25 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, MAX_CALLS + " calls wait for the object store"));
         }
         calls++;
-        steering.began(endpoint, loop.nowNs());
+        steering.began(endpoint);
+        CompletableFuture<Done> verdict = new CompletableFuture<>();
+        if (config.endpoints().size() > 1) {
+            loop.detach(health.watch(endpoint, verdict));
+        }
         return route.carry(config.endpoints().get(endpoint), timeout, () -> lane.call(endpoint, request))
-                .handleAsync((value, error) -> finish(endpoint, value, error), loop);
+                .handleAsync((value, error) -> finish(endpoint, verdict, value, error), loop);
     }
 
-    private <T> T finish(int endpoint, T value, @Nullable Throwable error) {
+    private <T> T finish(int endpoint, CompletableFuture<Done> verdict, T value, @Nullable Throwable error) {
         calls--;
         Throwable cause = error == null ? null : S3Errors.unwrap(error);
-        steering.ended(endpoint, cause == null || !S3Errors.blamesEndpoint(cause), loop.nowNs());
+        boolean healthy = cause == null || !S3Errors.blamesEndpoint(cause);
+        steering.ended(endpoint, healthy);
+        if (healthy) {
+            verdict.complete(Done.DONE);
+        } else {
+            verdict.completeExceptionally(Failure.unknown(String.valueOf(cause)));
+        }
         if (cause == null) {
             return value;
         }

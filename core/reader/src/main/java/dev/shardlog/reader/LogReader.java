@@ -35,9 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads any shard from any position. Reads that wait at the tail share one poll for each writer. */
 public final class LogReader implements TailSource {
-    private static final Duration POLL_WAIT = Duration.ofMillis(100);
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(700);
-    private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
+
     private static final Duration HURRIED_PACE = Duration.ofMillis(2);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
@@ -118,13 +116,15 @@ public final class LogReader implements TailSource {
      * the writer reaches the metadata, or if it is of a release that makes no claims.
      */
     private CompletableFuture<Map<Integer, Long>> confirm(Address writer, List<Integer> shards) {
-        Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () ->
-                network.call(writer, new ConfirmTails(shards), CONFIRM_TIMEOUT).thenApply(ConfirmTails.Tails::tails);
+        Supplier<CompletableFuture<Map<Integer, Long>>> inTurn = () -> network.call(
+                        writer, new ConfirmTails(shards), loop.timings().tailConfirmation())
+                .thenApply(ConfirmTails.Tails::tails);
         if (!metadata.reachable()) {
             return inTurn.get();
         }
-        CompletableFuture<ClusterState> state = loop.within(CONFIRM_TIMEOUT, "reading the metadata", metadata.sync());
-        return network.call(writer, new ClaimTails(shards), CONFIRM_TIMEOUT)
+        CompletableFuture<ClusterState> state =
+                loop.within(loop.timings().tailConfirmation(), "reading the metadata", metadata.sync());
+        return network.call(writer, new ClaimTails(shards), loop.timings().tailConfirmation())
                 .thenCompose(claims -> state.thenApply(claims::confirmedBy))
                 .exceptionallyCompose(error ->
                         Failure.of(error).kind() == Failure.Kind.RETRYABLE ? inTurn.get() : failedFuture(error));
@@ -181,13 +181,13 @@ public final class LogReader implements TailSource {
     }
 
     private void fetch(Address writer, List<Read> reads) {
-        long waitNs = POLL_WAIT.toNanos();
+        long waitNs = loop.timings().tailPoll().toNanos();
         for (Read read : reads) {
             waitNs = Math.clamp(read.deadlineNs() - loop.nowNs(), 0, waitNs);
         }
         Fetch fetch = new Fetch(reads.stream().map(Read::cursor).toList(), (int) Math.ceilDiv(waitNs, 1_000_000));
         loop.when(
-                network.call(writer, fetch, POLL_TIMEOUT),
+                network.call(writer, fetch, loop.timings().tailSilence()),
                 news -> hear(reads, news),
                 failure -> reads.forEach(read -> readBackend(read, null)));
     }

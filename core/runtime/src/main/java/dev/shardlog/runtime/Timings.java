@@ -50,6 +50,7 @@ public record Timings(double scale) {
         ascending("a call to the metadata outlasts an election", election().multipliedBy(2), metadataCall());
         ascending("an idle feed does not look like a lost one", feedPoll().multipliedBy(2), metadataSilence());
         ascending("an idle relay does not look like a lost one", relayPoll().multipliedBy(2), relaySilence());
+        ascending("an idle writer does not look like a lost one", tailPoll().multipliedBy(2), tailSilence());
         ascending("an idle shard does not look like a late one", relayRead(), relayLate());
         ascending("an idle leader does not look like a lost one", leaderPoll().multipliedBy(2), leaderSilence());
         ascending("one copy takes over before all invert", leaderSilence(), leaderLate(), followerLate());
@@ -244,6 +245,21 @@ public record Timings(double scale) {
     }
 
     // Readers, indexers and searches.
+
+    /** The longest that a writer holds a reader's poll for the tail when nothing happens. */
+    public Duration tailPoll() {
+        return millis(100);
+    }
+
+    /** The time without an answer to that poll after which the reader turns to the backends. */
+    public Duration tailSilence() {
+        return millis(700);
+    }
+
+    /** How long a writer and the metadata may take to confirm where some shards end. */
+    public Duration tailConfirmation() {
+        return millis(1000);
+    }
 
     /** The least silence of a replica after which a get or a search goes to the next one as well. */
     public Duration replicaHedge() {

@@ -25,7 +25,17 @@ class AlertsTest {
     void theSampleRulesNameOnlySeriesAndLabelsThatExist() throws IOException {
         served.change(cluster -> cluster.conditions.put(
                 "broker-1",
-                new Condition("", Map.of("free_bytes", 1L, "certificate_expires_s", 1L, "failed_writes", 0L))));
+                new Condition(
+                        "",
+                        Map.of(
+                                "free_bytes",
+                                1L,
+                                "certificate_expires_s",
+                                1L,
+                                "failed_writes",
+                                0L,
+                                "compaction_backlog_bytes",
+                                0L))));
         List<String> scraped = served.get("/metrics").text().lines().toList();
         String rules = Files.readString(MANUAL.resolve("alerts.yaml"));
 

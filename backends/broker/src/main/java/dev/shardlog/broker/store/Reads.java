@@ -29,7 +29,8 @@ final class Reads {
     private static final int BATCH_BYTES = 8 << 20;
     private static final int MAX_EXTENTS = 32;
 
-    private record Read(SegmentId segment, long offset, long limit, int maxBytes, CompletableFuture<byte[]> answer) {
+    private record Read(
+            SegmentId segment, long offset, long limit, int maxBytes, long queuedNs, CompletableFuture<byte[]> answer) {
         /** Such reads go first, one lane is kept for them, and they wait for no prefetch. */
         boolean isSmall() {
             return maxBytes <= BlockStore.SMALL_READ_BYTES;
@@ -62,8 +63,13 @@ final class Reads {
         if (waiting.size() + waitingSmall.size() >= MAX_WAITING) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many reads are waiting"));
         }
-        Read read =
-                new Read(segment, offset, limit, Math.clamp(maxBytes, 1, MAX_READ_BYTES), new CompletableFuture<>());
+        Read read = new Read(
+                segment,
+                offset,
+                limit,
+                Math.clamp(maxBytes, 1, MAX_READ_BYTES),
+                loop.nowNs(),
+                new CompletableFuture<>());
         (read.isSmall() ? waitingSmall : waiting).add(read);
         dispatch.request();
         return read.answer();
@@ -75,6 +81,13 @@ final class Reads {
     }
 
     private void dispatch(Deque<Read> queue, int lanesToSpare) {
+        // Their readers have given up.
+        while (!queue.isEmpty()
+                && loop.hasElapsed(queue.element().queuedNs(), loop.timings().brokerRead())) {
+            queue.remove()
+                    .answer()
+                    .completeExceptionally(new Failure(Failure.Kind.OVERLOADED, "a read waited too long"));
+        }
         while (idle.size() > lanesToSpare && !queue.isEmpty()) {
             List<Read> reads = new ArrayList<>();
             List<Gather.Job> jobs = new ArrayList<>();
