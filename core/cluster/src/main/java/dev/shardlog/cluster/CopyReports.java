@@ -17,6 +17,23 @@ public record CopyReports(ClusterState state, Map<String, Condition> conditions)
                 .findFirst();
     }
 
+    /** The size of its largest copy. */
+    public long bytesOf(Partition partition) {
+        return partition.holders().stream()
+                .flatMap(name -> of(partition, name).stream())
+                .mapToLong(Condition.Copy::bytes)
+                .max()
+                .orElse(0);
+    }
+
+    /** No limit if it has not said. */
+    public long freeBytes(String indexer) {
+        return conditions
+                .getOrDefault(indexer, Condition.STARTING)
+                .figures()
+                .getOrDefault(Condition.FREE_BYTES, Long.MAX_VALUE);
+    }
+
     public boolean hasCaughtUp(Partition partition, String indexer) {
         return of(partition, indexer).filter(Condition.Copy::caughtUp).isPresent();
     }

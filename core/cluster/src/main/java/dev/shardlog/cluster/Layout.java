@@ -18,6 +18,9 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
     /** That of a plain log. */
     public static final Layout NONE = new Layout(0, List.of(), List.of(), 0, false);
 
+    /** What building a partition takes of a disk, as a multiple of its parents. Both the old copies and the new go on merging. */
+    public static final double ROOM_TO_BUILD = 1.5;
+
     public boolean isEmpty() {
         return partitions.isEmpty();
     }
@@ -51,6 +54,13 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
 
     public boolean isBuilding(int id) {
         return next.stream().anyMatch(partition -> partition.id() == id);
+    }
+
+    /** Those that have the shards of a partition that is being built. */
+    public List<Partition> parentsOf(Partition child) {
+        return partitions.stream()
+                .filter(partition -> partition.shards().stream().anyMatch(child::has))
+                .toList();
     }
 
     public List<Partition> heldBy(String indexer) {

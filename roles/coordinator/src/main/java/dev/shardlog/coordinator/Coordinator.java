@@ -45,6 +45,7 @@ public final class Coordinator {
 
     private final Loop loop;
     private final Metadata metadata;
+    private final ReplicaMover mover;
 
     /** What the nodes said when the balancer last had work. */
     private Map<String, Condition> conditions = Map.of();
@@ -58,9 +59,10 @@ public final class Coordinator {
             Function<List<Integer>, CompletableFuture<Map<Integer, Long>>> tails) {
         this.loop = loop;
         this.metadata = metadata;
+        this.mover = new ReplicaMover(loop::nowNs);
         startSwitching();
         startTrimming();
-        arrange(new ReplicaMover(loop::nowNs));
+        arrange();
         startWeighing(tails);
         startPlacing(presence, new Drainer(loop, presence.name(), metadata, backends));
     }
@@ -108,12 +110,14 @@ public final class Coordinator {
             endingDrains.run();
             departures.run();
             presence.report(
-                    !metadata.state().isCreated() ? Condition.STARTING : new Condition(waitingFor(drainer), Map.of()));
+                    !metadata.state().isCreated()
+                            ? Condition.STARTING
+                            : new Condition(waitingFor(drainer), Map.of(), mover.problems()));
         });
     }
 
     /** Fetching every node's report is the larger cost, so a layout at rest is looked at seldom. */
-    private void arrange(ReplicaMover mover) {
+    private void arrange() {
         CompletableFuture<?> step = metadata.state().layout().isEmpty()
                 ? Done.now()
                 : metadata.conditions()
@@ -122,8 +126,7 @@ public final class Coordinator {
                                 .orElseGet(() -> completedFuture(metadata.state())));
         loop.after(
                 step,
-                () -> loop.schedule(
-                        metadata.state().layout().isChanging() ? TICK : ARRANGE_EVERY, () -> arrange(mover)));
+                () -> loop.schedule(metadata.state().layout().isChanging() ? TICK : ARRANGE_EVERY, this::arrange));
     }
 
     /** Only a guard needs the writers' figures, so they are fetched only while there is one. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -24,6 +25,10 @@ final class ReplicaMover {
     private final LongSupplier clockNs;
     private final Fleet.Watch watch = new Fleet.Watch();
     private final PartitionSizer sizer = new PartitionSizer();
+    private List<String> problems = List.of();
+
+    /** What the layout was last found right for. Placing a large fleet is too slow to repeat for nothing. */
+    private List<Object> settledFor = List.of();
 
     ReplicaMover(LongSupplier clockNs) {
         this.clockNs = clockNs;
@@ -38,11 +43,49 @@ final class ReplicaMover {
         CopyReports reports = new CopyReports(state, conditions);
         int replicas = state.settings().replicas();
         OptionalInt count = sizer.decide(state, fleet, reports, clockNs.getAsLong());
-        Layout changed = count.isPresent() ? layout.resizedTo(count.getAsInt()) : layout;
-        changed = changed.next().isEmpty()
-                ? move(changed, replicas, fleet, reports)
-                : build(changed, replicas, fleet, reports);
+        List<Object> inputs = List.of(layout.version(), fleet, count);
+        if (inputs.equals(settledFor)) {
+            return Optional.empty();
+        }
+        Layout changed =
+                step(count.isPresent() ? layout.resizedTo(count.getAsInt()) : layout, replicas, fleet, reports);
+        problems = changed.unusedId() == layout.unusedId() ? List.of() : lackOfRoom(changed, reports);
+        if (!problems.isEmpty()) {
+            changed = step(layout, replicas, fleet, reports);
+        }
+        settledFor = changed.equals(layout) && !layout.isChanging() && problems.isEmpty() ? inputs : List.of();
         return changed.equals(layout) ? Optional.empty() : Optional.of(new LayoutCommand.Rearrange(changed));
+    }
+
+    /** Why a split or a join that is due has not begun. */
+    List<String> problems() {
+        return problems;
+    }
+
+    /** One that began and could not end would hold back cleanup, until the log had filled its own disks. */
+    private static List<String> lackOfRoom(Layout layout, CopyReports reports) {
+        Map<String, Long> needed = new TreeMap<>();
+        for (Partition child : layout.next()) {
+            long parents =
+                    layout.parentsOf(child).stream().mapToLong(reports::bytesOf).sum();
+            child.replicas().forEach(name -> needed.merge(name, (long) (Layout.ROOM_TO_BUILD * parents), Long::sum));
+        }
+        return needed.entrySet().stream()
+                .filter(each -> each.getValue() > reports.freeBytes(each.getKey()))
+                .limit(1)
+                .map(each -> "going to %d partitions needs %d MiB of disk on %s, which has %d free"
+                        .formatted(
+                                layout.next().size(),
+                                each.getValue() >> 20,
+                                each.getKey(),
+                                reports.freeBytes(each.getKey()) >> 20))
+                .toList();
+    }
+
+    private static Layout step(Layout layout, int replicas, Fleet fleet, CopyReports reports) {
+        return layout.next().isEmpty()
+                ? move(layout, replicas, fleet, reports)
+                : build(layout, replicas, fleet, reports);
     }
 
     /** Nobody asks the new partitions, so their copies move at once. The old ones stay as they are until they all go. */

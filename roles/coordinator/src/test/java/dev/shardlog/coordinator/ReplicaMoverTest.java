@@ -39,6 +39,7 @@ final class ReplicaMoverTest {
     private final ReplicaMover mover = new ReplicaMover(() -> nowNs);
     private boolean durable = true;
     private long documents;
+    private long freeBytes = Long.MAX_VALUE;
     private long writesPerSecond;
     private long writes;
 
@@ -78,7 +79,8 @@ final class ReplicaMoverTest {
                 List<Condition.Copy> copies = state.layout().heldBy(name).stream()
                         .map(partition -> report(partition, name))
                         .toList();
-                conditions.put(name, new Condition("", Map.of(), List.of(), List.of(), copies));
+                conditions.put(
+                        name, new Condition("", Map.of(Condition.FREE_BYTES, freeBytes), List.of(), List.of(), copies));
             }
             state = mover.plan(state, conditions).map(state::apply).orElse(state);
         }
@@ -92,7 +94,7 @@ final class ReplicaMoverTest {
                 !behind.contains(name),
                 durable,
                 documents * shards / SHARDS,
-                0,
+                1000 * documents * shards / SHARDS,
                 writes * shards / SHARDS);
     }
 
@@ -129,6 +131,20 @@ final class ReplicaMoverTest {
         documents = 1_000_000;
         assertShape(after(Duration.ofHours(23)), 4, 6);
         assertShape(after(Duration.ofHours(2)), 1, 24);
+    }
+
+    @Test
+    void aSplitThatWouldNotFitOnADiskDoesNotBeginAndSoHoldsBackNoCleanup() {
+        create(4, AUTO, false);
+        freeBytes = 1L << 30;
+        documents = 5_000_000;
+        assertShape(after(SOON), 1, 4);
+        assertThat(mover.problems())
+                .containsExactly("going to 2 partitions needs 7152 MiB of disk on i0, which has 1024 free");
+
+        freeBytes = 8L << 30;
+        assertShape(after(SOON), 2, 2);
+        assertThat(mover.problems()).isEmpty();
     }
 
     @Test

@@ -6,10 +6,12 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,8 @@ import org.slf4j.LoggerFactory;
 final class HostedPartitions {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartitions.class);
     private static final Duration PASS_PERIOD = Duration.ofSeconds(1);
+
+    private static final Duration ROOM_PERIOD = Duration.ofSeconds(5);
 
     /** A copy that is no longer listed still follows the log and answers, for requests that were planned before that. */
     private static final Duration LINGER = Duration.ofSeconds(5);
@@ -40,12 +46,26 @@ final class HostedPartitions {
     private Layout layout = Layout.NONE;
     private List<HostedPartition> listed = List.of();
     private boolean passing;
+    private Map<String, Long> figures = Map.of();
 
     HostedPartitions(IndexerContext around) {
         this.around = around;
         this.loop = around.loop();
         loop.every(PASS_PERIOD, this::pass);
         loop.every(TIDY_PERIOD, this::tidy);
+        measureRoom();
+    }
+
+    Map<String, Long> figures() {
+        return figures;
+    }
+
+    private void measureRoom() {
+        loop.after(
+                onChores(around.folders()::freeBytes)
+                        .thenAccept(free ->
+                                figures = free == Long.MAX_VALUE ? Map.of() : Map.of(Condition.FREE_BYTES, free)),
+                () -> loop.schedule(ROOM_PERIOD, this::measureRoom));
     }
 
     /** Follows the layout, and returns the partitions that it lists for this node. */
@@ -151,20 +171,21 @@ final class HostedPartitions {
 
     /** Deletes the folders of partitions that were taken from this node while it was down. */
     private void tidy() {
-        loop.detach(around.chores()
-                .run(this::folders)
+        loop.detach(onChores(around.folders()::list)
                 .thenCompose(folders -> around.metadata().sync().thenAccept(state -> {
                     follow(around.metadata().state());
                     folders.stream().filter(id -> !hosted.containsKey(id)).forEach(this::delete);
                 })));
     }
 
-    private Set<Integer> folders() {
-        try {
-            return around.folders().list();
-        } catch (IOException trouble) {
-            throw Failure.retryable(trouble.toString());
-        }
+    private <T> CompletableFuture<T> onChores(Callable<T> task) {
+        return around.chores().run(() -> {
+            try {
+                return task.call();
+            } catch (IOException | UncheckedIOException trouble) {
+                throw Failure.retryable(trouble.toString());
+            }
+        });
     }
 
     private void delete(int id) {

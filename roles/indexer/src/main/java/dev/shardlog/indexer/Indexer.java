@@ -137,6 +137,7 @@ public final class Indexer {
         behind = asked.stream().anyMatch(HostedPartition::isBehind);
         Map<String, Long> figures = new TreeMap<>(around.exchange().figures());
         figures.putAll(around.log().figures());
+        figures.putAll(hosted.figures());
         figures.put("partitions", (long) holdings.size());
         figures.put(
                 "lag_millis",

@@ -1,6 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
@@ -20,9 +21,6 @@ import java.util.stream.Stream;
  * now. A parent without one has let cleanup pass nothing, so its shards start from the log.
  */
 final class Seeding {
-    /** Room for the merges of both the old copies and the new, as a share of the download. */
-    private static final double HEADROOM = 0.5;
-
     private record Parent(Partition partition, Snapshot snapshot) {}
 
     private record Source(Parent parent, SnapshotManifest manifest) {}
@@ -39,8 +37,7 @@ final class Seeding {
 
     /** Files that an earlier attempt left are kept. */
     CompletableFuture<Done> run(ClusterState state, Partition child) {
-        List<CompletableFuture<Source>> sources = state.layout().partitions().stream()
-                .filter(partition -> partition.shards().stream().anyMatch(child::has))
+        List<CompletableFuture<Source>> sources = state.layout().parentsOf(child).stream()
                 .flatMap(partition -> Stream.ofNullable(Snapshot.of(state, partition))
                         .map(snapshot -> new Parent(partition, snapshot)))
                 .map(parent -> reporting(parent, objectsOf(parent).manifestOf(parent.snapshot()))
@@ -66,7 +63,7 @@ final class Seeding {
                 .flatMap(source -> source.manifest().files().stream())
                 .forEach(entry -> missing.put(entry.file().name(), entry.file().length()));
         IndexFiles.keepOnly(folder, missing.keySet());
-        long needed = (long) (HEADROOM * sum(missing));
+        long needed = (long) ((Layout.ROOM_TO_BUILD - 1) * sum(missing));
         List.of(folder.listAll()).forEach(missing::remove);
         needed += sum(missing);
         long free = around.folders().freeBytes();

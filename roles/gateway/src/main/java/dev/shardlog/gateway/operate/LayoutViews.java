@@ -47,7 +47,7 @@ final class LayoutViews {
                 partition.id(),
                 partition.shards(),
                 copies.stream().mapToLong(Condition.Copy::documents).max().orElse(0),
-                copies.stream().mapToLong(Condition.Copy::bytes).max().orElse(0),
+                reports.bytesOf(partition),
                 partition.holders().stream()
                         .map(name -> new ReplicaView(
                                 name,
