@@ -20,7 +20,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,14 +45,11 @@ public final class ObjectLog {
     private static final int PARALLEL_READS = 128;
 
     private final ServiceContext context;
-    private final Network network;
+    private final SealRelay relay;
     private final Fences fences;
     private final BucketScans surveys;
     private final Fetcher fetcher;
     private final LostObjects losses;
-
-    /** The seals that wait for their holders. */
-    private final Map<Consumer<Failure>, Registry.Server> passedOn = new LinkedHashMap<>();
 
     private UploadIntake intake;
 
@@ -61,7 +57,7 @@ public final class ObjectLog {
     public ObjectLog(
             Loop loop, Network network, Bucket bucket, Registry registry, Presence presence, ObjectTuning tuning) {
         context = new ServiceContext(loop, bucket, registry, presence, tuning);
-        this.network = network;
+        relay = new SealRelay(context, network);
         fences = new Fences(loop, bucket, registry);
         surveys = new BucketScans(context, fences);
         BucketQueue reads = new BucketQueue(
@@ -77,7 +73,7 @@ public final class ObjectLog {
         Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.isBehind());
         cleaner.start();
         new Standby(context, surveys).start();
-        registry.onChange(this::giveUpOnHoldersThatAreDown);
+
         presence.report(Condition.READY);
         loop.every(TICK, () -> {
             intake().tidy();
@@ -149,37 +145,7 @@ public final class ObjectLog {
         if (mine || recorded.isPresent()) {
             return completedFuture(recorded.orElse(new Tail(confirmed)));
         }
-        // The asker may be the one that is cut off, and a fence ends every segment of the holder.
-        return context.registry().servers().stream()
-                .filter(server -> server.incarnation() == request.incarnation() && RecoveryOwners.isUp(server))
-                .filter(server -> !server.name().equals(context.presence().name()))
-                .findFirst()
-                .map(holder -> passOn(request, holder).exceptionallyCompose(silence -> sealByFence(request)))
-                .orElseGet(() -> sealByFence(request));
-    }
-
-    private CompletableFuture<Tail> passOn(SealUploads request, Registry.Server holder) {
-        CompletableFuture<Tail> answer = new CompletableFuture<>();
-        Consumer<Failure> giveUp = answer::completeExceptionally;
-        passedOn.put(giveUp, holder);
-        context.loop()
-                .when(
-                        network.call(
-                                holder.address(),
-                                request,
-                                context.loop().timings().holderPatience()),
-                        answer::complete,
-                        giveUp);
-        return answer.whenComplete((tail, error) -> passedOn.remove(giveUp));
-    }
-
-    private void giveUpOnHoldersThatAreDown() {
-        new LinkedHashMap<>(passedOn).forEach((giveUp, holder) -> {
-            if (context.registry().servers().stream()
-                    .noneMatch(server -> server.incarnation() == holder.incarnation() && RecoveryOwners.isUp(server))) {
-                giveUp.accept(Failure.unknown(holder.name() + " is down"));
-            }
-        });
+        return relay.passOn(request).exceptionallyCompose(silence -> sealByFence(request));
     }
 
     private CompletableFuture<Tail> sealByFence(SealUploads request) {

@@ -12,16 +12,16 @@ import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.PeerHealth.Standing;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
  * Whether each service answers this node, and can reach the store. Appends and reads take as long as the store does, so
  * a service that has some to answer is probed meanwhile.
+ *
+ * <p>A service that is behind with its appends may be silent for longer, since sending its backlog elsewhere only adds load.
  */
 final class ServiceHealth {
     /** One refusal may be a connection that broke. The next shows that no new one can be made. */
@@ -30,19 +30,26 @@ final class ServiceHealth {
     private static final Duration PROBE_GAP = Duration.ofMillis(150);
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(3);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(12);
-
+    private static final Duration BEHIND_FOR = Duration.ofSeconds(3);
     private static final Duration MISTAKE_MEMORY = Duration.ofSeconds(30);
+
+    /** What this node has seen of one service. Times are those of {@link Loop#awakeNs}. */
+    private static final class Seen {
+        int probesUnderWay;
+        boolean stalled;
+        boolean refused;
+        long heardNs = Long.MIN_VALUE;
+        long behindUntilNs = Long.MIN_VALUE;
+
+        /** It came back from suspicion lately, so that was probably wrong. */
+        long misjudgedUntilNs = Long.MIN_VALUE;
+    }
 
     private final Loop loop;
     private final Network network;
     private final Registry registry;
     private final PeerHealth<Placement.Holder> health;
-    private final Set<Placement.Holder> stalled = new HashSet<>();
-
-    private final Map<Placement.Holder, Long> cameBackAtNs = new HashMap<>();
-
-    /** How many probes of each service are under way. */
-    private final Map<Placement.Holder, Integer> probes = new HashMap<>();
+    private final Map<Placement.Holder, Seen> services = new HashMap<>();
 
     /** Tells {@code onSilent} of each service that stops answering. */
     ServiceHealth(Loop loop, Network network, Registry registry, Consumer<Placement.Holder> onSilent) {
@@ -58,7 +65,7 @@ final class ServiceHealth {
             if (standing == Standing.SUSPECT) {
                 onSilent.accept(service);
             } else if (standing == Standing.PROBATION) {
-                cameBackAtNs.put(service, loop.nowNs());
+                seen(service).misjudgedUntilNs = loop.awakeNs() + MISTAKE_MEMORY.toNanos();
             }
         });
     }
@@ -73,39 +80,52 @@ final class ServiceHealth {
 
     /** Whether it last said that it has been unable to store anything for seconds. */
     boolean isStalled(Placement.Holder service) {
-        return stalled.contains(service);
-    }
-
-    /** How much longer a service that is behind may be silent. One that was given up too soon lately gets much more. */
-    Duration graceOf(Placement.Holder service) {
-        Long cameBack = cameBackAtNs.get(service);
-        return cameBack == null || loop.hasElapsed(cameBack, MISTAKE_MEMORY)
-                ? loop.timings().busyServiceGrace()
-                : loop.timings().patientSilence();
+        return seen(service).stalled;
     }
 
     void answered(Placement.Holder service) {
+        Seen seen = seen(service);
+        seen.heardNs = loop.awakeNs();
+        seen.refused = false;
         health.answered(service);
+    }
+
+    void noteBehind(Placement.Holder service) {
+        seen(service).behindUntilNs = loop.awakeNs() + BEHIND_FOR.toNanos();
     }
 
     /** Notes that a call failed. A probe tells whether the service is to blame. */
     void doubt(Placement.Holder service) {
-        if (!probes.containsKey(service)) {
+        if (seen(service).probesUnderWay == 0) {
             probe(service);
         }
     }
 
     /** Call every {@link Timings#serviceProbe}. */
     void tick(Placement.Holder service, boolean isAwaited) {
-        if (isAwaited || isStalled(service) || probes.containsKey(service)) {
+        Seen seen = seen(service);
+        if (answers(service) && isExcused(seen)) {
+            health.answered(service);
+        }
+        if (isAwaited || seen.stalled || seen.probesUnderWay > 0) {
             probe(service);
         }
     }
 
     void forget(Placement.Holder service) {
         health.forget(service);
-        stalled.remove(service);
-        cameBackAtNs.remove(service);
+        services.remove(service);
+    }
+
+    private boolean isExcused(Seen seen) {
+        Duration grace = seen.heardNs < seen.misjudgedUntilNs
+                ? loop.timings().patientSilence()
+                : loop.timings().busyServiceGrace();
+        return !seen.refused && seen.heardNs < seen.behindUntilNs && !loop.hasBeenAwake(seen.heardNs, grace);
+    }
+
+    private Seen seen(Placement.Holder service) {
+        return services.computeIfAbsent(service, unseen -> new Seen());
     }
 
     /** A service that is not trusted is probed by {@link #health} itself. */
@@ -113,35 +133,40 @@ final class ServiceHealth {
         if (!health.trusts(service) || find(service).isEmpty()) {
             return;
         }
-        probes.merge(service, 1, Integer::sum);
-        Runnable ended = () -> probes.computeIfPresent(service, (same, count) -> count == 1 ? null : count - 1);
-        loop.when(health.watch(service, ask(service)), pulse -> ended.run(), failure -> {
-            ended.run();
-            if (failure.kind() == Failure.Kind.UNKNOWN) {
-                doubt(service);
-            }
+        Seen seen = seen(service);
+        seen.probesUnderWay++;
+        loop.when(health.watch(service, ask(service)), pulse -> seen.probesUnderWay--, failure -> {
+            seen.probesUnderWay--;
+            doubt(service);
         });
     }
 
-    /** A full queue to the service says nothing of it. Any other refusal counts as much as silence. */
+    /** A probe that is stuck in a queue says nothing of a service that answers meanwhile. A refusal counts as silence. */
     private CompletableFuture<Done> ask(Placement.Holder service) {
         Optional<Registry.Server> server = find(service);
         if (server.isEmpty()) {
             return failedFuture(Failure.unknown(service.name() + " is not listed"));
         }
-        return network.call(
-                        server.get().address(),
-                        new ServiceMessages.ProbeUploader(),
-                        loop.timings().serviceCall())
+        Seen seen = seen(service);
+        Duration timeout = loop.timings().serviceCall();
+        long sentNs = loop.nowNs();
+        return network.call(server.get().address(), new ServiceMessages.ProbeUploader(), timeout)
                 .handle((pulse, error) -> {
-                    if (error != null) {
-                        Failure failure = Failure.of(error);
-                        throw failure.kind() == Failure.Kind.OVERLOADED
-                                ? failure
-                                : Failure.unknown(failure.getMessage());
+                    if (error == null) {
+                        seen.stalled = pulse.stalled();
+                        seen.heardNs = loop.awakeNs();
+                        seen.refused = false;
+                        return Done.DONE;
                     }
-                    var _ = pulse.stalled() ? stalled.add(service) : stalled.remove(service);
-                    return Done.DONE;
+                    Failure failure = Failure.of(error);
+                    boolean queued = failure.kind() == Failure.Kind.OVERLOADED || loop.hasElapsed(sentNs, timeout);
+                    boolean heardLately = seen.heardNs
+                            > loop.awakeNs() - loop.timings().serviceSilence().toNanos();
+                    if (queued && (heardLately || isExcused(seen))) {
+                        return Done.DONE;
+                    }
+                    seen.refused = !queued;
+                    throw Failure.unknown(failure.getMessage());
                 });
     }
 

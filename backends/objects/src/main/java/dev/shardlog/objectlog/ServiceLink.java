@@ -58,8 +58,7 @@ final class ServiceLink {
     private long progressNs = Long.MIN_VALUE;
     private int backoffMs = MIN_BACKOFF_MS;
     private long refusedAtNs;
-    private long heardAwakeNs;
-    private boolean wasBehind;
+
     private long lastWaitNs;
     private boolean backingOff;
     private boolean over;
@@ -161,10 +160,7 @@ final class ServiceLink {
     }
 
     void tick() {
-        // A service that was behind when it last spoke gets more time, since sending its backlog elsewhere only adds
-        // load.
-        boolean excused = wasBehind && !loop.hasBeenAwake(heardAwakeNs, health.graceOf(holder));
-        health.tick(holder, !excused && (!calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty()));
+        health.tick(holder, !calls.isEmpty() || inFlightBytes > 0 || !ready.isEmpty());
         if (!health.answers(holder)) {
             abortCalls();
         }
@@ -241,9 +237,10 @@ final class ServiceLink {
     }
 
     private void apply(List<Sent> sent, long sentNs, Progress progress) {
-        heardAwakeNs = loop.awakeNs();
-        wasBehind = isPushedBack() || loop.hasElapsed(sentNs, loop.timings().slowAppend());
         health.answered(holder);
+        if (isPushedBack() || loop.hasElapsed(sentNs, loop.timings().slowAppend())) {
+            health.noteBehind(holder);
+        }
         if (progress.durable().length > 0) {
             progressNs = loop.nowNs();
         }

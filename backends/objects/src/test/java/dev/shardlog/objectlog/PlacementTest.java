@@ -2,8 +2,12 @@ package dev.shardlog.objectlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.Cpu;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.TestAppender;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -73,6 +77,41 @@ class PlacementTest {
         sealed.appendBlocks(1);
         scene.write(1, bystander);
         assertThat(sealed.broken()).isNotNull();
+    }
+
+    @Test
+    void aServiceThatIsBehindMayBeSilentForLongerAndLongerStillAfterAMistake() {
+        SimBucket.Latency slow = new SimBucket.Latency(800, 900);
+        scene.bucket.setSpeed(new SimBucket.Speed(slow, slow, slow, 0));
+        TestAppender appender = scene.open(0);
+        List<Long> patience = new ArrayList<>();
+        for (int pause = 0; pause < 2; pause++) {
+            scene.write(1, appender);
+            scene.services.node("log-0").pause();
+            appender.appendBlocks(1);
+            patience.add(scene.millisFor(
+                    () -> scene.until("a move", () -> !scene.placed(0).equals("log-0"))));
+            scene.services.node("log-0").resume();
+            scene.until("a return", () -> scene.placed(0).equals("log-0"));
+        }
+        assertThat(patience.getFirst()).isBetween(600L, 900L);
+        assertThat(patience.getLast()).isBetween(2500L, 3000L);
+    }
+
+    @Test
+    void aHolderThatWorksThroughAQueueOfSealsIsNotFenced() {
+        List<TestAppender> appenders =
+                IntStream.range(0, 30).mapToObj(nth -> scene.open(3 * nth)).toList();
+        scene.write(1, 100, appenders);
+        scene.world
+                .wires()
+                .drop(message -> message.from().equals("other") && message.to().equals("log-0"));
+        scene.services.node("log-0").cpu().setCosts(new Cpu.Costs(0, 20_000_000, 0, 0));
+        assertThat(scene.world.await(Futures.all(appenders.stream()
+                        .map(appender -> scene.persist(scene.loglet(appender)::findTail))
+                        .toList())))
+                .containsOnly(1L);
+        assertThat(scene.bucket.keys("fences/")).isEmpty();
     }
 
     @Test

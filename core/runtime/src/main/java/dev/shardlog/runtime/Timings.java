@@ -219,7 +219,7 @@ public record Timings(double scale) {
         return millis(500);
     }
 
-    /** How long a service waits for another to seal a segment of its own, before it fences that one. */
+    /** The silence of a service that was asked to seal its own segments, after which it is fenced. */
     public Duration holderPatience() {
         return millis(500);
     }
