@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * and so the end. A later takeover therefore looks in an announced segment first, and adopts it if it finds that block.
  */
 public final class Takeover {
-    private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
     private static final int REPLAY_BYTES = 4 << 20;
 
     /** Usually all there is to replay, and a backend may serve a small read ahead of bulk ones. */
@@ -136,7 +135,7 @@ public final class Takeover {
                     .thenCompose(Loglet::findTail)
                     .handle((length, error) ->
                             error == null ? tail.complete(length) : tail.completeExceptionally(error)));
-            loop.schedule(ASK_AGAIN_AFTER, () -> ask(loglet, tail));
+            loop.schedule(loop.timings().sealResend(), () -> ask(loglet, tail));
         }
     }
 

@@ -40,6 +40,7 @@ public record Timings(double scale) {
                 brokerLag(),
                 brokerPatience());
 
+        ascending("a shard is unwritable only after a fallback would have helped", backendSilence(), unwritable());
         ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
         ascending("a cut link is noticed before a slow backend", linkSilence(), slowAppend(), backendSilence());
 
@@ -162,6 +163,26 @@ public record Timings(double scale) {
 
     /** The time without progress after which a backend is suspect, even if there is no other. */
     public Duration backendSilence() {
+        return millis(2000);
+    }
+
+    /** The time without a release after which a writer reports a shard as unwritable. */
+    public Duration unwritable() {
+        return millis(3000);
+    }
+
+    /** The longest that a shard warms its destination before a planned cut. */
+    public Duration leadIn() {
+        return millis(800);
+    }
+
+    /** Between a takeover's seals, while none is answered. */
+    public Duration sealResend() {
+        return millis(1000);
+    }
+
+    /** How long a takeover whose end is in doubt lets readers show how far they have read. Those at the tail ask far more often. */
+    public Duration readersGrace() {
         return millis(2000);
     }
 

@@ -19,7 +19,6 @@ import java.time.Duration;
  */
 final class LeadIn implements Loglet.Listener {
     private static final int ROUNDS = 4;
-    private static final Duration LIMIT = Duration.ofMillis(800);
 
     final Destination destination;
 
@@ -41,7 +40,7 @@ final class LeadIn implements Loglet.Listener {
         this.onOver = onOver;
         this.appender = backend.loglet(spare, destination.placement()).open(this);
         beginRound();
-        loop.schedule(LIMIT, this::end);
+        loop.schedule(loop.timings().leadIn(), this::end);
     }
 
     boolean isOver() {

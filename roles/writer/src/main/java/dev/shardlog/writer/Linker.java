@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits the links and checkpoints of all of a writer's shards together, and repeats until the chains show them. */
 final class Linker {
-    /** Links gather while a commit is under way, but one that is slow holds up those behind it no longer than this. */
-    private static final Duration PATIENCE = Duration.ofMillis(100);
-
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
     private final Loop loop;
@@ -66,7 +63,8 @@ final class Linker {
         }
         ChainCommand.Extend extend = new ChainCommand.Extend(links, checkpointed);
         awaited = extend;
-        loop.schedule(PATIENCE, () -> stopAwaiting(extend));
+        // Links gather while a commit is under way, but one that is slow must not hold up those behind it.
+        loop.schedule(loop.timings().metadataHedge(), () -> stopAwaiting(extend));
         loop.when(
                 metadata.commit(extend),
                 state -> ended(extend),

@@ -26,11 +26,6 @@ import java.util.concurrent.CompletableFuture;
  * holders of its open segment were declared lost, and the shard then waits rather than give a position twice.
  */
 final class Sightings {
-    /** Readers that wait at the tail ask a new owner many times within this. */
-    private static final Duration READERS_GRACE = Duration.ofSeconds(2);
-
-    private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
-
     /** Someone has seen the positions below {@code next}. */
     record Sighting(long next, String how) {}
 
@@ -59,7 +54,7 @@ final class Sightings {
 
     /** Succeeds if nobody has seen position {@code end}. Otherwise it says what the shard waits for. */
     CompletableFuture<Done> requireNoneFrom(long end, OwnedShard owned, ClusterState state) {
-        if (!loop.hasElapsed(owned.doubtedSince(loop.nowNs()), READERS_GRACE)) {
+        if (!loop.hasElapsed(owned.doubtedSince(loop.nowNs()), loop.timings().readersGrace())) {
             throw Failure.retryable("its readers to show how far they have read, since two of its brokers are lost");
         }
         List<CompletableFuture<Sighting>> asked = new ArrayList<>();
@@ -84,7 +79,7 @@ final class Sightings {
 
     /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */
     private CompletableFuture<Sighting> ask(Member writer, int shard) {
-        return network.call(writer.address(), new LastReleased(shard), ASK_TIMEOUT)
+        return network.call(writer.address(), new LastReleased(shard), loop.timings().readersGrace().dividedBy(2))
                 .handle((tail, silence) -> {
                     if (silence != null && writer.up()) {
                         throw Failure.retryable(writer.name() + " to say which of its writes it has acknowledged");

@@ -39,9 +39,6 @@ import java.util.stream.Collectors;
 public final class Writer {
     private static final Duration TICK = Duration.ofMillis(50);
 
-    /** By then a shard that acknowledges nothing has refused writes, and a fallback would have helped if it could. */
-    private static final Duration UNWRITABLE_AFTER = Duration.ofSeconds(3);
-
     private static final int NAMED_CAUSES = 8;
 
     /** A block costs about as much as a write. So when this many shards flush together, the next round gathers longer. */
@@ -207,7 +204,7 @@ public final class Writer {
         contacts.report(figures);
         List<Integer> silent = new ArrayList<>();
         for (OwnedShard shard : shards.all()) {
-            if (shard.progress.unreleased().compareTo(UNWRITABLE_AFTER) >= 0) {
+            if (shard.progress.unreleased().compareTo(loop.timings().unwritable()) >= 0) {
                 silent.add(shard.number);
             }
         }
