@@ -9,7 +9,6 @@ import dev.shardlog.protocol.Entry;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -7,7 +7,6 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import java.time.Duration;
 
 /**
  * Copies of a shard's live writes, sent ahead to where it is about to move. The first real load on a path meets code

@@ -13,7 +13,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -79,7 +78,10 @@ final class Sightings {
 
     /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */
     private CompletableFuture<Sighting> ask(Member writer, int shard) {
-        return network.call(writer.address(), new LastReleased(shard), loop.timings().readersGrace().dividedBy(2))
+        return network.call(
+                        writer.address(),
+                        new LastReleased(shard),
+                        loop.timings().readersGrace().dividedBy(2))
                 .handle((tail, silence) -> {
                     if (silence != null && writer.up()) {
                         throw Failure.retryable(writer.name() + " to say which of its writes it has acknowledged");

@@ -1,9 +1,12 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
 import dev.shardlog.protocol.Routes;
+import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -35,6 +38,7 @@ final class NetworkFaults {
                 this::garble,
                 this::holdSeals,
                 this::depose,
+                this::deposeAheadOfLinks,
                 this::delayCommands,
                 this::loseAnswersToCommands,
                 this::cutFromMetadata,
@@ -70,13 +74,31 @@ final class NetworkFaults {
                                         && message.request() instanceof MetadataProtocol.FollowCommands)
                         : message.request() instanceof Routes.Lookup
                                 && message.from().equals("producer-0"));
+        reassign(shard -> shard.owner().equals(victim));
+        stage.until("depose " + victim + " unheard", rule::lift);
+    }
+
+    /** Seals are slow and links do not arrive, so new owners write to announced segments. Then those lose the shards too. */
+    private void deposeAheadOfLinks() {
+        Wires.Rule links = world.wires()
+                .hold(message -> !message.answer()
+                        && message.request() instanceof MetadataProtocol.CommitCommand commit
+                        && commit.command() instanceof ChainCommand.Extend);
+        Wires.Rule seals = world.wires()
+                .hold(message -> Wire.nameOf(message.request().getClass()).contains(".seal-"));
+        reassign(shard -> true);
+        world.after(Duration.ofMillis(200), seals::lift);
+        world.after(Duration.ofMillis(random.nextInt(150, 600)), () -> reassign(shard -> true));
+        stage.until("depose owners ahead of their links", 1500, links::lift);
+    }
+
+    private void reassign(Predicate<Shard> which) {
         List<MemberCommand.Assign.Move> moves = cluster.state().shards().stream()
-                .filter(shard -> shard.owner().equals(victim))
+                .filter(which)
                 .map(shard -> new MemberCommand.Assign.Move(
                         shard.number(), shard.chain().epoch(), stage.pick(cluster.names(Role.WRITER))))
                 .toList();
         stage.commit(new MemberCommand.Assign(moves));
-        stage.until("depose " + victim + " unheard", rule::lift);
     }
 
     private void garble() {
