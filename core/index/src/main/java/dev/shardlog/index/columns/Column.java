@@ -1,5 +1,8 @@
 package dev.shardlog.index.columns;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -31,6 +34,7 @@ public final class Column {
     private volatile DocSet changed = DocSet.Listed.EMPTY;
     private volatile BytesRef[] addedTerms = new BytesRef[0];
     private volatile int addedCount;
+    private final Map<BytesRef, Integer> addedNumbers = new ConcurrentHashMap<>();
 
     /** Views before this revision read the column that this one took the place of. Their chain keeps that alive. */
     private long since;
@@ -98,6 +102,11 @@ public final class Column {
         return addedTerms[number - builtTerms];
     }
 
+    /** Negative unless a change has added it. */
+    int addedNumberOf(BytesRef term) {
+        return addedNumbers.getOrDefault(term, -1);
+    }
+
     LeafReader segment() {
         return segment;
     }
@@ -128,6 +137,7 @@ public final class Column {
         grown[place] = term;
         addedTerms = grown;
         addedCount = place + 1;
+        addedNumbers.put(term, builtTerms + place);
         return builtTerms + place;
     }
 

@@ -104,6 +104,12 @@ public final class ColumnReader {
         return number < column.builtTerms() ? builtTerms().lookupOrd(number) : column.addedTerm(number);
     }
 
+    /** Negative if the column has never had it. */
+    public int numberOf(BytesRef term) throws IOException {
+        int added = column.addedNumberOf(term);
+        return added >= 0 ? added : placeOf(term);
+    }
+
     /** A term's place among those that the segment was built with, in the manner of {@link Arrays#binarySearch}. */
     public int placeOf(BytesRef term) throws IOException {
         return column.builtTerms() == 0 ? -1 : (int) builtTerms().lookupTerm(term);

@@ -63,9 +63,10 @@ final class ColumnWriter {
             builtTerms = DocValues.getSortedSet(column.segment(), column.field());
         }
         BytesRef bytes = new BytesRef(term);
-        int built = (int) builtTerms.lookupTerm(bytes);
-        int number = built >= 0 ? built : column.addTerm(bytes);
-        if (built < 0 || termNumbers.size() < REMEMBERED_TERMS + addedTerms()) {
+        int number = column.addedNumberOf(bytes);
+        number = number >= 0 ? number : (int) builtTerms.lookupTerm(bytes);
+        number = number >= 0 ? number : column.addTerm(bytes);
+        if (termNumbers.size() < REMEMBERED_TERMS) {
             termNumbers.put(term, number);
         }
         return number;
@@ -120,10 +121,9 @@ final class ColumnWriter {
                     sink.accept(doc, values, count);
                 }));
         termNumbers.clear();
-        renumbered.entrySet().stream().sorted(Map.Entry.comparingByValue()).forEach(entry -> {
-            BytesRef term = old.addedTerm(entry.getKey().intValue());
-            termNumbers.put(term.utf8ToString(), fresh.addTerm(term));
-        });
+        renumbered.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .forEach(entry -> fresh.addTerm(old.addedTerm(entry.getKey().intValue())));
         termsInUse = renumbered.size();
         fresh.succeed(old, revision);
         column = fresh;

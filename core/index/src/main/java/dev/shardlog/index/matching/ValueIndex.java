@@ -19,6 +19,10 @@ final class ValueIndex {
 
     private record CacheKey(String field) {}
 
+    private interface Entry {
+        void accept(int doc, long value);
+    }
+
     /** Group {@code g} has the values from {@code lowest[g]} to below the next one's, and the documents from {@code starts[g]}. */
     private final long[] lowest;
 
@@ -33,39 +37,39 @@ final class ValueIndex {
     }
 
     private ValueIndex(ValueSource source) throws IOException {
-        Entries all = new Entries();
-        source.forEach((doc, values, count) -> {
-            for (int i = 0; i < count; i++) {
-                all.add(doc, values[i]);
+        // A value that is drawn gets a group to itself, so that a common one does not hide its neighbours.
+        LongStream.Builder drawn = LongStream.builder().add(Long.MIN_VALUE);
+        int[] entries = new int[1];
+        forEach(source, (doc, value) -> {
+            if (++entries[0] % ENTRIES_PER_GROUP == 0) {
+                drawn.add(value).add(value + 1);
             }
         });
-        // A value that is drawn gets a group to itself, so that a common one does not hide its neighbours.
-        this.lowest = LongStream.concat(
-                        LongStream.of(Long.MIN_VALUE),
-                        IntStream.range(0, all.size / ENTRIES_PER_GROUP)
-                                .mapToLong(i -> all.values[i * ENTRIES_PER_GROUP])
-                                .flatMap(value -> LongStream.of(value, value + 1)))
-                .sorted()
-                .distinct()
-                .toArray();
+        this.lowest = drawn.build().sorted().distinct().toArray();
         this.starts = new int[lowest.length + 1];
-        this.docs = new int[all.size];
-        for (int i = 0; i < all.size; i++) {
-            int group = groupOf(all.values[i]);
-            all.values[i] = group;
-            starts[group]++;
-        }
+        this.docs = new int[entries[0]];
+        forEach(source, (doc, value) -> starts[groupOf(value)]++);
         for (int group = 1; group < starts.length; group++) {
             starts[group] += starts[group - 1];
         }
-        for (int i = all.size - 1; i >= 0; i--) {
-            docs[--starts[(int) all.values[i]]] = all.docs[i];
-        }
+        forEach(source, (doc, value) -> docs[--starts[groupOf(value)]] = doc);
+    }
+
+    private static void forEach(ValueSource source, Entry each) throws IOException {
+        source.forEach((doc, values, count) -> {
+            for (int i = 0; i < count; i++) {
+                each.accept(doc, values[i]);
+            }
+        });
     }
 
     private int groupOf(long value) {
-        int place = Arrays.binarySearch(lowest, value);
-        return place < 0 ? ~place - 1 : place;
+        int group = 0;
+        // Unlike the library's search, this one compiles without branches.
+        for (int left = lowest.length; left > 1; left -= left / 2) {
+            group += lowest[group + left / 2] <= value ? left / 2 : 0;
+        }
+        return group;
     }
 
     /** Every document that was built with a value in the ranges, and some others. */

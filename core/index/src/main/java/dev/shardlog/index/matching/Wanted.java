@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param ranges finds them, in one segment's numbers for its terms if it has any
  */
 public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) {
+    /** Reading this many terms in their order takes about as long as looking one up. */
+    private static final int TERMS_PER_LOOKUP = 8;
+
     public static Wanted numbers(Ranges ranges) {
         return new Wanted(false, column -> ranges);
     }
@@ -30,14 +33,14 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
     public static Wanted terms(List<BytesRef> terms) {
         Set<BytesRef> wanted = new HashSet<>(terms);
         return new Wanted(true, column -> {
-            LongStream.Builder built = LongStream.builder();
-            for (BytesRef term : wanted) {
-                int place = column.placeOf(term);
-                if (place >= 0) {
-                    built.add(place);
-                }
+            if (column.column().termCount() < TERMS_PER_LOOKUP * (long) wanted.size()) {
+                return among(column, 0, wanted::contains);
             }
-            return Ranges.of(built.build().toArray()).and(added(column, wanted::contains));
+            LongStream.Builder numbers = LongStream.builder();
+            for (BytesRef term : wanted) {
+                numbers.add(column.numberOf(term));
+            }
+            return Ranges.of(numbers.build().filter(number -> number >= 0).toArray());
         });
     }
 
@@ -55,7 +58,7 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
         return new Wanted(true, column -> {
             int first = from == null ? 0 : countBefore(column, from, !withFrom);
             int end = to == null ? column.column().builtTerms() : countBefore(column, to, withTo);
-            return Ranges.between(first, end - 1L).and(added(column, wanted));
+            return Ranges.between(first, end - 1L).and(among(column, column.column().builtTerms(), wanted));
         });
     }
 
@@ -64,9 +67,10 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
         return place < 0 ? ~place : withIt ? place + 1 : place;
     }
 
-    private static Ranges added(ColumnReader column, Predicate<BytesRef> wanted) throws IOException {
+    /** Tries each term from this number on. */
+    private static Ranges among(ColumnReader column, int first, Predicate<BytesRef> wanted) throws IOException {
         LongStream.Builder numbers = LongStream.builder();
-        for (int number = column.column().builtTerms(), end = column.column().termCount(); number < end; number++) {
+        for (int number = first, end = column.column().termCount(); number < end; number++) {
             if (wanted.test(column.termOf(number))) {
                 numbers.add(number);
             }

@@ -1,0 +1,35 @@
+package dev.shardlog.index.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.shardlog.index.columns.View;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import dev.shardlog.index.columns.OneSegment;
+
+class SegmentCacheTest {
+    private static final int ENTRY_BYTES = 10_000;
+
+    private final SegmentCache cache = new SegmentCache(10 * ENTRY_BYTES);
+    private final List<String> loaded = new ArrayList<>();
+
+    private void use(View view, String key) throws IOException {
+        new SearchedSegment(view.leaves().getFirst(), 0, cache).cached(key, () -> loaded.add(key), any -> ENTRY_BYTES);
+    }
+
+    @Test
+    void itStaysWithinItsBoundAndKeepsWhatIsInUse() throws IOException {
+        try (OneSegment one = new OneSegment(1);
+                View view = one.columns.acquire()) {
+            for (int i = 0; i < 100; i++) {
+                use(view, "common");
+                use(view, "rare" + i);
+                assertThat(cache.bytes()).isBetween(1L, 10L * ENTRY_BYTES);
+            }
+            assertThat(loaded).containsOnlyOnce("common").hasSize(101);
+        }
+        assertThat(cache.bytes()).as("once the segment has closed").isZero();
+    }
+}
