@@ -2,6 +2,7 @@ package dev.shardlog.index.columns;
 
 import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What values each block of a column's documents has, or has ever had. They only widen, so they hold for every view. A
@@ -11,11 +12,14 @@ public final class Bounds {
     /** A block is one word of a bitset. */
     private static final int BLOCK_SHIFT = 6;
 
+    /** Any block may have any value, or none. */
+    static final Bounds UNKNOWN = new Bounds();
+
     private final int shift;
     private final long[] least;
     private final long[] greatest;
     private final byte[] filled;
-    private final FixedBitSet occupied;
+    private final @Nullable FixedBitSet occupied;
 
     /** @param sparse whether to know of each block only that it has values, and of those only the bounds of all */
     Bounds(int maxDoc, boolean sparse) {
@@ -23,9 +27,21 @@ public final class Bounds {
         this.least = new long[(maxDoc >> shift) + 1];
         this.greatest = new long[least.length];
         this.filled = new byte[least.length];
-        this.occupied = new FixedBitSet((maxDoc >> BLOCK_SHIFT) + 1);
+        this.occupied = sparse ? new FixedBitSet((maxDoc >> BLOCK_SHIFT) + 1) : null;
         Arrays.fill(least, Long.MAX_VALUE);
         Arrays.fill(greatest, Long.MIN_VALUE);
+    }
+
+    private Bounds() {
+        this.shift = Integer.SIZE - 1;
+        this.least = new long[] {Long.MIN_VALUE};
+        this.greatest = new long[] {Long.MAX_VALUE};
+        this.filled = new byte[1];
+        this.occupied = null;
+    }
+
+    private boolean isOccupied(int doc) {
+        return occupied == null || occupied.get(doc >> BLOCK_SHIFT);
     }
 
     /** Takes a document's first values. */
@@ -41,7 +57,9 @@ public final class Bounds {
         if (count == 0) {
             filled[block] = 0;
         } else {
-            occupied.set(doc >> BLOCK_SHIFT);
+            if (occupied != null) {
+                occupied.set(doc >> BLOCK_SHIFT);
+            }
             least[block] = Math.min(least[block], values[0]);
             greatest[block] = Math.max(greatest[block], values[count - 1]);
         }
@@ -49,11 +67,11 @@ public final class Bounds {
 
     /** Of the block that has this document. It is above {@link #greatest} if the block has no values. */
     public long least(int doc) {
-        return occupied.get(doc >> BLOCK_SHIFT) ? least[doc >> shift] : Long.MAX_VALUE;
+        return isOccupied(doc) ? least[doc >> shift] : Long.MAX_VALUE;
     }
 
     public long greatest(int doc) {
-        return occupied.get(doc >> BLOCK_SHIFT) ? greatest[doc >> shift] : Long.MIN_VALUE;
+        return isOccupied(doc) ? greatest[doc >> shift] : Long.MIN_VALUE;
     }
 
     /** Whether some document of the block may have no value. */
@@ -61,12 +79,7 @@ public final class Bounds {
         return filled[doc >> shift] != 1 << BLOCK_SHIFT;
     }
 
-    /** Of all blocks. It reads them all. */
-    public long least() {
-        return Arrays.stream(least).min().orElseThrow();
-    }
-
     long bytes() {
-        return 17L * least.length + occupied.ramBytesUsed();
+        return 17L * least.length + (occupied == null ? 0 : occupied.ramBytesUsed());
     }
 }

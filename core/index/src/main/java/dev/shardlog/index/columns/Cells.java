@@ -22,7 +22,7 @@ final class Cells implements ValueSource {
     private static final int SPARSE = 32;
 
     /** A read ends with the document that brings it this many values. */
-    private static final int MOST_ENTRIES = 16_384;
+    static final int MOST_ENTRIES = 16_384;
 
     /** With more than this many of 64 documents to check, it is quicker to check them all. */
     private static final int MANY_IN_A_WORD = 16;

@@ -1,22 +1,19 @@
 package dev.shardlog.index.columns;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One field of one segment, in memory. A keyword's values are <b>term numbers</b>: first the segment's own ordinals, which
+ * One field of one segment. A keyword's values are <b>term numbers</b>: first the segment's own ordinals, which
  * have the order of their terms, and then, in no order, the terms that changes have added.
  *
  * <p>A {@link ColumnWriter} may change it, and a {@link ColumnReader} reads it.
@@ -25,12 +22,14 @@ public final class Column {
     /** With less than a byte for this many documents, bounds for each block would far outweigh the values. */
     private static final int SPARSE = 16;
 
-    private final LeafReader segment;
-    private final String field;
-    private final boolean hasTerms;
+    private final BuiltValues built;
     private final int builtTerms;
     private final Bounds bounds;
-    private volatile Cells cells;
+    private final LongConsumer fileReads;
+
+    /** Null if the values stay in the files. */
+    private volatile @Nullable Cells cells;
+
     private volatile DocSet changed = DocSet.Listed.EMPTY;
     private volatile BytesRef[] addedTerms = new BytesRef[0];
     private volatile int addedCount;
@@ -41,38 +40,35 @@ public final class Column {
 
     private @Nullable WeakReference<Column> predecessor;
 
-    /** Reads what a segment was built with. It is empty if the segment lacks the field, or has it in the other form. */
-    public static Column load(LeafReader segment, String field, boolean hasTerms) throws IOException {
-        boolean present =
-                (hasTerms ? segment.getSortedSetDocValues(field) : segment.getSortedNumericDocValues(field)) != null;
-        return new Column(segment, field, hasTerms, present ? ValueSource.of(segment, field) : sink -> {});
+    public static Column load(BuiltValues built) throws IOException {
+        return new Column(built, built);
     }
 
-    /** The lengths of a text field, as Lucene encodes them: from 0 to 255. */
-    public static Column loadNorms(LeafReader segment, String field) throws IOException {
-        return new Column(segment, field, false, sink -> {
-            NumericDocValues norms = segment.getNormValues(field);
-            long[] norm = new long[1];
-            while (norms != null && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-                norm[0] = norms.longValue() & 0xff;
-                sink.accept(norms.docID(), norm, 1);
-            }
-        });
+    Column(BuiltValues built, ValueSource values) throws IOException {
+        int maxDoc = built.segment().maxDoc();
+        Cells loaded = Cells.of(maxDoc, values, false);
+        this.built = built;
+        this.builtTerms = built.termCount();
+        this.cells = loaded;
+        this.bounds = new Bounds(maxDoc, loaded.bytes() < maxDoc / SPARSE);
+        this.fileReads = documents -> {};
+        loaded.forEach(bounds::add);
     }
 
-    Column(LeafReader segment, String field, boolean hasTerms, ValueSource values) throws IOException {
-        SortedSetDocValues terms = hasTerms ? segment.getSortedSetDocValues(field) : null;
-        this.segment = segment;
-        this.field = field;
-        this.hasTerms = hasTerms;
-        this.builtTerms = terms == null ? 0 : Math.toIntExact(terms.getValueCount());
-        this.cells = Cells.of(segment.maxDoc(), values, false);
-        this.bounds = new Bounds(segment.maxDoc(), cells.bytes() < segment.maxDoc() / SPARSE);
-        cells.forEach(bounds::add);
+    /**
+     * One that stays in the files, which is slower to read and cannot be changed.
+     *
+     * @param fileReads is told how many documents are read
+     */
+    public Column(BuiltValues built, LongConsumer fileReads) throws IOException {
+        this.built = built;
+        this.builtTerms = built.termCount();
+        this.bounds = Bounds.UNKNOWN;
+        this.fileReads = fileReads;
     }
 
     public long bytes() {
-        return cells.bytes() + bounds.bytes();
+        return loadedCells().bytes() + bounds.bytes();
     }
 
     public Bounds bounds() {
@@ -85,7 +81,7 @@ public final class Column {
     }
 
     public boolean hasTerms() {
-        return hasTerms;
+        return built.form() == BuiltValues.Form.TERMS;
     }
 
     /** How many term numbers are the segment's own ordinals. */
@@ -108,15 +104,28 @@ public final class Column {
     }
 
     LeafReader segment() {
-        return segment;
+        return built.segment();
     }
 
     String field() {
-        return field;
+        return built.field();
     }
 
+    public BuiltValues built() {
+        return built;
+    }
+
+    @Nullable
     Cells cells() {
         return cells;
+    }
+
+    Cells loadedCells() {
+        return requireNonNull(cells);
+    }
+
+    void noteFileReads(int documents) {
+        fileReads.accept(documents);
     }
 
     Column asOf(Revision view) {
@@ -143,8 +152,8 @@ public final class Column {
 
     /** The old values must be in the chain by now. */
     void write(int[] docs, long[][] values) throws IOException {
-        changed = DocSet.grow(changed, docs, segment.maxDoc());
-        Cells old = cells;
+        changed = DocSet.grow(changed, docs, segment().maxDoc());
+        Cells old = loadedCells();
         int done = 0;
         for (int i = 0; i < docs.length; i++) {
             bounds.widen(docs[i], values[i], values[i].length);
@@ -166,6 +175,6 @@ public final class Column {
                 }
             }
         };
-        cells = Cells.of(segment.maxDoc(), all, true);
+        cells = Cells.of(segment().maxDoc(), all, true);
     }
 }

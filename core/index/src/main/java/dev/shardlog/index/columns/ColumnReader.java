@@ -21,6 +21,7 @@ public final class ColumnReader {
     private Entries entries = new Entries();
     private Entries spare = new Entries();
     private @Nullable SortedSetDocValues builtTerms;
+    private BuiltValues.@Nullable Cursor files;
 
     ColumnReader(Column column, Revision view) {
         this.column = column;
@@ -34,7 +35,7 @@ public final class ColumnReader {
     /** Gives the values of some rising documents, in batches that divide no document's. */
     public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
         for (int from = 0; from < count; ) {
-            int to = column.cells().read(docs, from, Math.min(count, from + BATCH), entries);
+            int to = readNow(docs, from, Math.min(count, from + BATCH));
             List<Patch> patches = undo.afterReading();
             for (int i = patches.size() - 1; i >= 0; i--) {
                 putBack(patches.get(i), docs, from, to);
@@ -44,6 +45,18 @@ public final class ColumnReader {
         }
     }
 
+    private int readNow(int[] docs, int from, int to) throws IOException {
+        Cells cells = column.cells();
+        if (cells != null) {
+            return cells.read(docs, from, to, entries);
+        }
+        if (files == null || files.hasPassed(docs[from])) {
+            files = column.built().new Cursor();
+        }
+        column.noteFileReads(to - from);
+        return files.read(docs, from, to, entries);
+    }
+
     /**
      * Clears the bits of the documents that have no value in some ranges, or returns false if it has no quick way.
      *
@@ -51,7 +64,7 @@ public final class ColumnReader {
      */
     public boolean retain(long[] words, long[] before, int base, int count, Ranges ranges) {
         Cells cells = column.cells();
-        if (!cells.isPlain() || ranges.froms().length != 1) {
+        if (cells == null || !cells.isPlain() || ranges.froms().length != 1) {
             return false;
         }
         cells.retain(words, base, count, ranges.froms()[0], ranges.tos()[0]);

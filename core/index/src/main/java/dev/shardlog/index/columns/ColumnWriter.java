@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.apache.lucene.util.BytesRef;
@@ -79,7 +78,8 @@ final class ColumnWriter {
     /** Returns whether it is the first change since the last view. */
     boolean set(int doc, long[] values) {
         boolean first = pending.isEmpty();
-        if (!pending.containsKey(doc) && Arrays.equals(values, column.cells().get(doc))) {
+        if (!pending.containsKey(doc)
+                && Arrays.equals(values, column.loadedCells().get(doc))) {
             return false;
         }
         pending.put(doc, values);
@@ -89,7 +89,8 @@ final class ColumnWriter {
     /** What {@link #write} will replace. */
     Patch oldValues() {
         int[] docs = Patch.docsOf(pending);
-        return new Patch(docs, Arrays.stream(docs).mapToObj(column.cells()::get).toArray());
+        return new Patch(
+                docs, Arrays.stream(docs).mapToObj(column.loadedCells()::get).toArray());
     }
 
     void write(int[] docs, long revision) throws IOException {
@@ -104,13 +105,9 @@ final class ColumnWriter {
     /** A keyword that gets ever new values would otherwise keep them all. Term numbers change, so it takes a new column. */
     private void forgetUnusedTerms(long revision) throws IOException {
         Column old = column;
-        LeafReader segment = old.segment();
         Map<Long, Integer> renumbered = new HashMap<>();
-        Column fresh = new Column(
-                segment,
-                old.field(),
-                true,
-                sink -> old.cells().forEach((doc, values, count) -> {
+        Column fresh =
+                new Column(old.built(), (ValueSource) sink -> old.loadedCells().forEach((doc, values, count) -> {
                     for (int i = 0; i < count; i++) {
                         if (values[i] >= old.builtTerms()) {
                             values[i] = old.builtTerms()

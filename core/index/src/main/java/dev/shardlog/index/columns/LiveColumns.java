@@ -136,7 +136,8 @@ public final class LiveColumns implements AutoCloseable {
     private static ColumnWriter writerOf(SegmentColumns segment, String field, boolean hasTerms) throws IOException {
         ColumnWriter writer = segment.writers.get(field);
         if (writer == null) {
-            writer = new ColumnWriter(Column.load(segment.reader(), field, hasTerms));
+            writer = new ColumnWriter(
+                    Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
             segment.writers.put(field, writer);
         }
         return writer;

@@ -74,7 +74,7 @@ public final class View implements AutoCloseable {
             return liveCount;
         }
 
-        /** Null if the field has the values that the segment was built with, which {@link Column#load} reads. */
+        /** Null if the field has the values that the segment was built with, its {@link BuiltValues}. */
         public @Nullable Column changing(String field) {
             ColumnWriter writer = segment.writers.get(field);
             return writer == null ? null : writer.column().asOf(revision);

@@ -1,19 +1,30 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import dev.shardlog.index.columns.View;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A segment as one search sees it: by way of its view, and of the cache. Any thread may call. */
 public final class SearchedSegment {
-    private record ColumnKey(String field, boolean hasTerms) {}
+    /** A column is loaded once one in this many of its documents' worth has been read from the files. */
+    private static final int WORTH_LOADING = 8;
+
+    /** Opening a column in the files costs about as much as reading this many documents. */
+    private static final int COST_OF_OPENING = 1024;
+
+    private record ColumnKey(String field, BuiltValues.Form form) {}
+
+    private record DemandKey(Object key) {}
 
     private final View.Leaf leaf;
     private final int place;
@@ -69,12 +80,42 @@ public final class SearchedSegment {
     /** It is empty if the field has the other form: an index may have gained it since the search was planned. */
     public ColumnReader column(String field, boolean hasTerms) throws IOException {
         Column changing = leaf.changing(field);
-        return leaf.read(
-                changing != null && changing.hasTerms() == hasTerms
-                        ? changing
-                        : cached(
-                                new ColumnKey(field, hasTerms),
-                                () -> Column.load(reader(), field, hasTerms),
-                                Column::bytes));
+        return changing != null && changing.hasTerms() == hasTerms
+                ? leaf.read(changing)
+                : built(new ColumnKey(field, BuiltValues.Form.of(hasTerms)));
+    }
+
+    ColumnReader norms(String field) throws IOException {
+        return built(new ColumnKey(field, BuiltValues.Form.NORMS));
+    }
+
+    private ColumnReader built(ColumnKey key) throws IOException {
+        BuiltValues values = new BuiltValues(reader(), key.field(), key.form());
+        Column loaded =
+                onDemand(key, COST_OF_OPENING, maxDoc() / WORTH_LOADING, () -> Column.load(values), Column::bytes);
+        return leaf.read(loaded != null ? loaded : new Column(values, demandFor(key)::addAndGet));
+    }
+
+    /**
+     * Like {@link #cached}, but null until doing without has cost about as much as loading. So a rare search loads nothing,
+     * nobody waits for another's loading, and a cache that is too small costs only a few times what none would.
+     *
+     * @param without what this call costs if it gets nothing
+     */
+    @SuppressWarnings("unchecked")
+    <T> @Nullable T onDemand(Object key, long without, long price, IOSupplier<T> loader, ToLongFunction<T> bytes)
+            throws IOException {
+        Object loaded = cache.peek(entries, key);
+        if (loaded != null) {
+            return (T) loaded;
+        }
+        boolean due = without >= price
+                || (demandFor(key).getAndUpdate(spent -> spent >= price ? 0 : spent + without) >= price
+                        && !cache.isLoading(entries, key));
+        return due ? cached(key, loader, bytes) : null;
+    }
+
+    private AtomicLong demandFor(Object key) throws IOException {
+        return cached(new DemandKey(key), AtomicLong::new, any -> 0);
     }
 }

@@ -60,17 +60,27 @@ public final class SegmentCache {
                 });
     }
 
+    /** Null unless it has been loaded. */
+    @Nullable
+    Object peek(Map<Object, Entry> entries, Object key) {
+        Entry entry = entries.get(key);
+        if (entry != null && !entry.used) {
+            entry.used = true;
+        }
+        return entry == null ? null : entry.value;
+    }
+
+    boolean isLoading(Map<Object, Entry> entries, Object key) {
+        return entries.containsKey(key);
+    }
+
     @SuppressWarnings("unchecked")
     <T> T get(Map<Object, Entry> entries, Object key, IOSupplier<T> loader, ToLongFunction<T> size) throws IOException {
-        Entry found = entries.get(key);
-        Entry entry = found != null ? found : entries.computeIfAbsent(key, first -> new Entry(entries, key));
-        Object value = entry.value;
+        Object value = peek(entries, key);
         if (value != null) {
-            if (!entry.used) {
-                entry.used = true;
-            }
             return (T) value;
         }
+        Entry entry = entries.computeIfAbsent(key, first -> new Entry(entries, key));
         synchronized (entry) {
             if (entry.value == null) {
                 T loaded = loader.get();

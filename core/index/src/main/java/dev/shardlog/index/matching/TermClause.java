@@ -1,6 +1,5 @@
 package dev.shardlog.index.matching;
 
-import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.columns.ColumnReader;
 import dev.shardlog.index.columns.DocSet;
 import java.io.IOException;
@@ -20,10 +19,6 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
 
     /** A term in fewer documents of a segment is scored in them all sooner than its peaks are found. */
     private static final int FEW = 128;
-
-    private record NormsKey(String field) {}
-
-    private record Norms(Column column, long least) {}
 
     @Override
     public @Nullable Matcher open(SearchedSegment segment) throws IOException {
@@ -57,21 +52,14 @@ public record TermClause(Term term, Similarity.@Nullable SimScorer similarity) i
         Scored(SearchedSegment segment, Matcher docs, Postings postings, String field, Similarity.SimScorer similarity)
                 throws IOException {
             super(docs);
-            Norms lengths = segment.cached(
-                    new NormsKey(field),
-                    () -> {
-                        Column column = Column.loadNorms(segment.reader(), field);
-                        return new Norms(column, column.bounds().least());
-                    },
-                    loaded -> loaded.column().bytes());
             this.postings = postings;
             this.similarity = similarity;
-            this.norms = segment.leaf().read(lengths.column());
+            this.norms = segment.norms(field);
             Peaks found = postings.docs().count() < FEW
                     ? null
                     : postings.peaks(() -> Peaks.of(postings, norms, similarity, segment.maxDoc()));
             this.best = found == null
-                    ? similarity.score(postings.mostFrequency(), lengths.least())
+                    ? similarity.score(postings.mostFrequency(), 0)
                     : found.bestScore(found.all(), similarity);
             this.usual = found == null ? best : found.bestScore(found.usual(), similarity);
             this.peaks = found == null ? null : new SetMatcher(found.docs());

@@ -72,9 +72,10 @@ public record ValueClause(
         private @Nullable Matcher candidates() throws IOException {
             if (!planned) {
                 planned = true;
-                Matcher indexed = built != null || !isWorthAnIndex()
-                        ? built
-                        : new SetMatcher(ValueIndex.of(segment, field).candidates(ranges, segment.maxDoc()));
+                ValueIndex index = built == null && isWorthAnIndex()
+                        ? ValueIndex.of(segment, column.column().built())
+                        : null;
+                Matcher indexed = index == null ? built : new SetMatcher(index.candidates(ranges, segment.maxDoc()));
                 candidates = indexed == null ? null : AnyOf.of(List.of(indexed, changed), 1);
             }
             return candidates;

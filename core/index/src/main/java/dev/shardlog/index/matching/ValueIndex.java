@@ -1,14 +1,13 @@
 package dev.shardlog.index.matching;
 
+import dev.shardlog.index.columns.BuiltValues;
 import dev.shardlog.index.columns.DocSet;
-import dev.shardlog.index.columns.Entries;
 import dev.shardlog.index.columns.Ranges;
 import dev.shardlog.index.columns.ValueSource;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.lucene.internal.hppc.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of a column as it was built, grouped by ranges of their values. It finds a rare number, such as a product's
@@ -17,7 +16,10 @@ import org.apache.lucene.internal.hppc.IntArrayList;
 final class ValueIndex {
     private static final int ENTRIES_PER_GROUP = 256;
 
-    private record CacheKey(String field) {}
+    /** Building one takes about as long as reading the column this many times. */
+    private static final int SCANS_PER_BUILD = 16;
+
+    private record CacheKey(String field, BuiltValues.Form form) {}
 
     private interface Entry {
         void accept(int doc, long value);
@@ -29,10 +31,13 @@ final class ValueIndex {
     private final int[] starts;
     private final int[] docs;
 
-    static ValueIndex of(SearchedSegment segment, String field) throws IOException {
-        return segment.cached(
-                new CacheKey(field),
-                () -> new ValueIndex(ValueSource.of(segment.reader(), field)),
+    /** Null until it has been missed often enough. */
+    static @Nullable ValueIndex of(SearchedSegment segment, BuiltValues values) throws IOException {
+        return segment.onDemand(
+                new CacheKey(values.field(), values.form()),
+                1,
+                SCANS_PER_BUILD,
+                () -> new ValueIndex(values),
                 index -> 4L * index.docs.length + 12L * index.starts.length);
     }
 

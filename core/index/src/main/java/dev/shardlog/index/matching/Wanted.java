@@ -58,7 +58,8 @@ public record Wanted(boolean hasTerms, IOFunction<ColumnReader, Ranges> ranges) 
         return new Wanted(true, column -> {
             int first = from == null ? 0 : countBefore(column, from, !withFrom);
             int end = to == null ? column.column().builtTerms() : countBefore(column, to, withTo);
-            return Ranges.between(first, end - 1L).and(among(column, column.column().builtTerms(), wanted));
+            return Ranges.between(first, end - 1L)
+                    .and(among(column, column.column().builtTerms(), wanted));
         });
     }
 

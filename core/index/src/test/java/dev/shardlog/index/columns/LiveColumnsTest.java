@@ -1,6 +1,7 @@
 package dev.shardlog.index.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,14 +28,20 @@ class LiveColumnsTest {
     private static ColumnReader readerOf(View view, String field, boolean hasTerms) throws IOException {
         View.Leaf leaf = view.leaves().getFirst();
         Column changing = leaf.changing(field);
-        return leaf.read(changing != null ? changing : Column.load(leaf.segment().reader(), field, hasTerms));
+        return leaf.read(
+                changing != null
+                        ? changing
+                        : Column.load(new BuiltValues(leaf.segment().reader(), field, BuiltValues.Form.of(hasTerms))));
     }
 
     private static List<List<Long>> valuesOf(ColumnReader reader) throws IOException {
         List<List<Long>> values =
                 Stream.<List<Long>>generate(ArrayList::new).limit(DOCUMENTS).toList();
-        reader.read(ALL, DOCUMENTS, batch -> IntStream.range(0, batch.size)
-                .forEach(i -> values.get(batch.docs[i]).add(batch.values[i])));
+        reader.read(
+                ALL,
+                DOCUMENTS,
+                batch -> IntStream.range(0, batch.size)
+                        .forEach(i -> values.get(batch.docs[i]).add(batch.values[i])));
         return values;
     }
 
@@ -128,7 +135,8 @@ class LiveColumnsTest {
             try (View view = one.columns.acquire()) {
                 assertThat(IntStream.range(0, 3000)
                                 .mapToObj(field -> view.leaves().getFirst().changing("f" + field))
-                                .mapToLong(column -> column.bytes() + column.changed().bytes())
+                                .mapToLong(column ->
+                                        column.bytes() + column.changed().bytes())
                                 .sum())
                         .isLessThan(4 << 20);
             }

@@ -1,5 +1,6 @@
 package dev.shardlog.index.columns;
 
+import dev.shardlog.documents.writes.Document;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,8 +12,6 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
-
-import dev.shardlog.documents.writes.Document;
 
 /** Live columns with one segment, whose documents are all live and were each built with the number {@code n} and the keyword {@code k}. */
 public final class OneSegment implements AutoCloseable {

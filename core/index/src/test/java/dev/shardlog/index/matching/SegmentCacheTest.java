@@ -1,13 +1,13 @@
 package dev.shardlog.index.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.index.columns.OneSegment;
 import dev.shardlog.index.columns.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import dev.shardlog.index.columns.OneSegment;
 
 class SegmentCacheTest {
     private static final int ENTRY_BYTES = 10_000;
