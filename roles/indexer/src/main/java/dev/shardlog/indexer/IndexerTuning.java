@@ -53,6 +53,6 @@ public record IndexerTuning(
                 8 << 20,
                 SearchMemory.shareOf(heapBytes),
                 heapBytes * 7 / 10,
-                aimBytes / 3);
+                heapBytes / 3);
     }
 }

@@ -121,6 +121,9 @@ final class Replica implements LocalCopy {
         lag.update(searchable);
         waiters.check(closed);
         jobs.planMerges();
+        if (!closed && store.hasUnusedFiles()) {
+            loop.detach(run(lanes.index(), done(store::deleteUnusedFiles)));
+        }
     }
 
     private void apply() {

@@ -134,7 +134,8 @@ final class Snapshots {
     private void commitIfDue(Replica replica, Duration period) {
         if (!committing
                 && loop.hasElapsed(committedNs, period)
-                && !Arrays.equals(replica.committed(), replica.applied())) {
+                && (!Arrays.equals(replica.committed(), replica.applied())
+                        || replica.store().hasDroppedSinceCheckpoint())) {
             committing = true;
             committedNs = loop.nowNs();
             loop.detach(replica.commit().whenComplete((positions, error) -> committing = false));

@@ -47,6 +47,10 @@ public final class Cut {
 
     /** @param source one that fits the mapping */
     public static Cut of(Mapping mapping, byte[] source) {
+        // Only an earlier release can have applied such a source, whose names a parser may refuse.
+        if (JsonSpans.hasFullByte(source)) {
+            return allText(source);
+        }
         Cut cut = new Cut(source);
         JsonSpans.forEachScalar(source, (path, start, end) -> {
             if (isText(mapping.fields().get(path), end - start)) {

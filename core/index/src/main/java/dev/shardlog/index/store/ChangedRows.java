@@ -106,6 +106,10 @@ final class ChangedRows {
         return new Frozen(root, count);
     }
 
+    int count() {
+        return count;
+    }
+
     long bytes() {
         return bytes;
     }

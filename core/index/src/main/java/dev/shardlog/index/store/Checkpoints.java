@@ -70,6 +70,7 @@ final class Checkpoints {
             chains = next;
             keep(checkpoint, name);
             broken = false;
+            files.deleteUnused();
             return held;
         }
     }

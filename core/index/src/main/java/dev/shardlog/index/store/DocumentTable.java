@@ -13,6 +13,7 @@ import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.store.PendingDocuments.Pending;
 import dev.shardlog.index.store.TableSegment.Place;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,13 +62,23 @@ final class DocumentTable implements Documents {
     private record Lookup(
             String scope, String id, Key key, @Nullable Found found) {}
 
+    /** The latest mapping that a write has come with since the opening, and the shards that have not dropped those writes. */
+    private static final class Written {
+        final BitSet shards = new BitSet();
+        Mapping mapping;
+
+        Written(Mapping mapping) {
+            this.mapping = mapping;
+        }
+    }
+
     private final ShownDocuments shown;
     private final PendingDocuments pending;
     private final Function<String, @Nullable Mapping> mappingsAtOpening;
     private final long mostInShard;
 
-    /** By scope, the latest that a write has come with. It has the fields of all the scope's documents. */
-    private final Map<String, Mapping> mappings = new HashMap<>();
+    /** By scope. */
+    private final Map<String, Written> mappings = new HashMap<>();
 
     /** By shard, without notes. */
     private final Map<Integer, long[]> counts = new HashMap<>();
@@ -123,7 +134,7 @@ final class DocumentTable implements Documents {
         Cut cut = note ? Cut.allText(now.source()) : Cut.of(mapping, now.source());
         Row row = Row.of(lookup.key, shard, now.version(), now.seqNo(), cut);
         if (!note) {
-            learn(mapping);
+            learn(mapping, shard);
         }
         if (old != null && row.hasTextOf(old.row)) {
             amend(old, row, mapping);
@@ -137,7 +148,7 @@ final class DocumentTable implements Documents {
     @Override
     public void amend(Mapping mapping, String id, long version, long seqNo, byte[] skeleton) throws IOException {
         Found old = requireNonNull(lookUp(mapping.index(), id).found);
-        learn(mapping);
+        learn(mapping, old.row.shard());
         amend(old, old.row.amended(version, seqNo, skeleton), mapping);
     }
 
@@ -185,6 +196,7 @@ final class DocumentTable implements Documents {
         }
         if (!scope.equals(Notes.INDEX)) {
             countOf(shard)[0] -= removed;
+            forget(scope, shard);
         }
     }
 
@@ -232,18 +244,29 @@ final class DocumentTable implements Documents {
         return offered.hasTextOf(wanted) && offered.seqNo() <= wanted.seqNo();
     }
 
-    private void learn(Mapping mapping) {
-        Mapping known = mappings.get(mapping.index());
-        if (known == null || known.version() < mapping.version()) {
-            mappings.put(mapping.index(), mapping);
+    private void learn(Mapping mapping, int shard) {
+        Written written = mappings.computeIfAbsent(mapping.index(), first -> new Written(mapping));
+        written.shards.set(shard);
+        if (written.mapping.version() < mapping.version()) {
+            written.mapping = mapping;
         }
     }
 
-    /** Null for notes, and for an index that was deleted long before this copy came to its drop. */
+    private void forget(String scope, int shard) {
+        mappings.computeIfPresent(scope, (key, written) -> {
+            written.shards.clear(shard);
+            return written.shards.isEmpty() ? null : written;
+        });
+    }
+
+    /** It has the fields of all the scope's documents. Null for notes, and for an index that was deleted long before this copy came to its drop. */
     @Nullable
     Mapping mappingOf(String scope) {
-        Mapping known = mappings.get(scope);
-        return known != null || scope.equals(Notes.INDEX) ? known : mappingsAtOpening.apply(scope);
+        Written written = mappings.get(scope);
+        if (written != null) {
+            return written.mapping;
+        }
+        return scope.equals(Notes.INDEX) ? null : mappingsAtOpening.apply(scope);
     }
 
     void setCount(int shard, long documents) {

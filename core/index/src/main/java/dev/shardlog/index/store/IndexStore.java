@@ -59,6 +59,7 @@ public final class IndexStore {
     private volatile long[] searchable;
     private volatile List<StoredSegment> segments = List.of();
     private volatile boolean compact;
+    private volatile boolean droppedSinceCheckpoint;
 
     private IndexStore(CheckedFolder folder, StoreOptions options, String lineage) {
         this.options = options;
@@ -211,6 +212,8 @@ public final class IndexStore {
             while (installSome()) {
                 // Nothing else waits for this thread yet.
             }
+            publish(opened);
+            deleteUnusedFiles();
             SegmentJob merge = nextMerge();
             jobs = merge == null ? List.of() : List.of(merge);
         }
@@ -270,7 +273,13 @@ public final class IndexStore {
             segments = shown.segments().stream().map(segment -> segment.stored).toList();
             compact = false;
         }
-        IOUtils.applyToAll(dropped, StoredSegment::release);
+        if (!dropped.isEmpty()) {
+            droppedSinceCheckpoint = true;
+            IOUtils.applyToAll(dropped, StoredSegment::release);
+        }
+        if (installing() == 0) {
+            pending.recount();
+        }
         long[] whole = new long[applied.length];
         long documents = 0;
         for (int slot = 0; slot < applied.length; slot++) {
@@ -312,7 +321,7 @@ public final class IndexStore {
 
     /** Null if none is due, or none is much smaller than those that are running. */
     public @Nullable SegmentJob nextMerge() throws IOException {
-        return merge(planner.dueMerge());
+        return merge(planner.dueMerge(options.changedBytes()));
     }
 
     /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */
@@ -345,7 +354,7 @@ public final class IndexStore {
 
     /** Indexes changed documents again. Null unless their rows have nearly used up their memory. */
     public @Nullable SegmentJob nextRelief() throws IOException {
-        return shown.changedBytes() < options.changedBytes() * 0.9
+        return shown.changedBytes() < options.changedBytes() * MergeRules.RELIEVED_FROM
                         || planner.reliefsRunning() >= MOST_RELIEFS
                         || planner.isCrowded()
                 ? null
@@ -392,6 +401,7 @@ public final class IndexStore {
             }
             if (next.isInstalled()) {
                 planner.noteInstalled(next.stored.id());
+                pending.recount();
                 compact = false;
             }
         }
@@ -429,6 +439,7 @@ public final class IndexStore {
         TableCopy copy = TableCopy.of(shown, pending, true);
         Map<Integer, Checkpoint.Shard> shards = shardsNow();
         Tally at = tally;
+        droppedSinceCheckpoint = false;
         return () -> {
             List<String> names = checkpoints.write(copy, shards, false);
             List<IndexFiles.Identity> identities = new ArrayList<>();
@@ -450,6 +461,21 @@ public final class IndexStore {
     /** Any thread may call. */
     public void unpin(Pin pin) {
         files.release(pin.files().stream().map(IndexFiles.Identity::name).toList());
+    }
+
+    /** Any thread may call. */
+    public boolean hasUnusedFiles() {
+        return files.hasUnused();
+    }
+
+    /** Deleting a large file takes long, so nothing does it on the way. Any thread may call. */
+    public void deleteUnusedFiles() {
+        files.deleteUnused();
+    }
+
+    /** Whether another checkpoint would free the files of segments that are gone. Any thread may call. */
+    public boolean hasDroppedSinceCheckpoint() {
+        return droppedSinceCheckpoint;
     }
 
     /** Captures a shard as it is now, for hashing on another thread. */

@@ -9,7 +9,9 @@ import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.sources.Row;
 import dev.shardlog.index.text.InvertedText;
 import dev.shardlog.query.model.TieOrder;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
+import dev.shardlog.runtime.Printable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,12 +34,17 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /**
  * Indexes documents in memory, as {@link Schema} lays them out. Their text goes to an {@link InvertedText}, and all else to
  * Lucene's own writer. It is for one thread.
  */
 final class Inverter implements DocumentWalker.Sink, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(Inverter.class);
+
     /** Lucene must not divide a batch, whose size is bounded by the caller. */
     private static final double WHOLE_BATCH_MIB = 1900;
 
@@ -68,8 +75,18 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
         fields.add(new SortedNumericDocValuesField(Schema.TIE, TieOrder.hash(row.id())));
         if (mapping != null && !scope.equals(Notes.INDEX)) {
             names.enter(scope);
-            Map<String, Field> missing = DocumentWalker.walk(mapping, Cut.join(row.skeleton(), text), this);
-            Invariants.require(missing.isEmpty(), "an applied document has only mapped fields");
+            try {
+                Map<String, Field> missing = DocumentWalker.walk(mapping, Cut.join(row.skeleton(), text), this);
+                Invariants.require(missing.isEmpty(), "an applied document has only mapped fields");
+            } catch (JacksonException | Failure unreadable) {
+                // Release 0.2.0 could take a name that is no UTF-8. Such a document must not keep the others from
+                // opening.
+                LOG.warn(
+                        "[{}] of [{}] is searchable only in part: {}",
+                        Printable.line(row.id()),
+                        scope,
+                        Printable.line(unreadable.toString()));
+            }
         }
         writer.addDocument(fields);
         doc++;

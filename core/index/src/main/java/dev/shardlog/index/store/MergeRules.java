@@ -10,6 +10,12 @@ import java.util.List;
  * on its way to a segment of millions. Dead documents are left until they are a third of all.
  */
 final class MergeRules {
+    /** The share of their memory from which changed rows are indexed again. */
+    static final double RELIEVED_FROM = 0.9;
+
+    private static final double FOLDED_FROM = 0.7;
+    private static final double LEAST_CHANGED = 0.25;
+
     private static final long MOST_BYTES = 5L << 30;
     private static final int LEAST_SEGMENTS = 8;
     private static final int MOST_SEGMENTS = 30;
@@ -43,6 +49,27 @@ final class MergeRules {
             chosen = mostlyDead(free);
         }
         return bytesOf(chosen) <= mostBytes ? chosen : List.of();
+    }
+
+    /**
+     * A segment to write again for the sake of its changed rows, or none. That costs a document a fifth of what indexing it
+     * does, but takes long, so it starts early, and only if the rows would not fit if all the documents changed.
+     */
+    List<TableSegment> chooseToFold(List<TableSegment> all, long mostChangedBytes) {
+        double bytes =
+                all.stream().mapToLong(segment -> segment.changed.bytes()).sum();
+        long changed =
+                all.stream().mapToLong(segment -> segment.changed.count()).sum();
+        long live = all.stream().mapToLong(segment -> segment.liveCount).sum();
+        if (bytes < FOLDED_FROM * mostChangedBytes || bytes / changed * live < RELIEVED_FROM * mostChangedBytes) {
+            return List.of();
+        }
+        return all.stream()
+                .filter(segment -> segment.isFree() && segment.stored.fields() <= mostFields)
+                .filter(segment -> segment.changed.count() > LEAST_CHANGED * segment.liveCount)
+                .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
+                .stream()
+                .toList();
     }
 
     private List<TableSegment> ofLikeSize(List<TableSegment> bySize) {

@@ -94,7 +94,7 @@ final class PendingDocuments {
     }
 
     private void noteLeaving(Pending pending) {
-        oldestIsStale |= pending.since != NEVER && pending.since == oldest.getOrDefault(pending.shard, NEVER);
+        oldestIsStale |= pending.since != NEVER && pending.since <= oldest.getOrDefault(pending.shard, NEVER);
     }
 
     private void count(Pending pending, int sign) {
@@ -102,8 +102,12 @@ final class PendingDocuments {
         frozenBytes += pending.frozen ? sign * pending.bytes() : 0;
     }
 
-    /** The position of the shard's first write that views do not show, or {@link #NEVER}. */
+    /** Views show every write of the shard below this position, which moves on only by a {@link #recount}. */
     long firstUnshown(int shard) {
+        return oldest.getOrDefault(shard, NEVER);
+    }
+
+    void recount() {
         if (oldestIsStale) {
             oldestIsStale = false;
             oldest.clear();
@@ -113,7 +117,6 @@ final class PendingDocuments {
                 }
             }
         }
-        return oldest.getOrDefault(shard, NEVER);
     }
 
     long bytes() {

@@ -89,9 +89,10 @@ final class SegmentPlanner {
     }
 
     /** Empty if no merge is due. */
-    List<TableSegment> dueMerge() {
+    List<TableSegment> dueMerge(long mostChangedBytes) {
         long running = merges.values().stream().mapToLong(Merge::bytes).min().orElse(Long.MAX_VALUE);
-        return rules.choose(shown.segments(), running / SMALLER);
+        List<TableSegment> chosen = rules.choose(shown.segments(), running / SMALLER);
+        return chosen.isEmpty() && !isMerging() ? rules.chooseToFold(shown.segments(), mostChangedBytes) : chosen;
     }
 
     /** Empty if no merge would free the memory of any field. */

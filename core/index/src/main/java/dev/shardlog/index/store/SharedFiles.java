@@ -1,19 +1,22 @@
 package dev.shardlog.index.store;
 
 import dev.shardlog.index.files.CheckedFolder;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
-/** A partition's files, which segments and checkpoints share. Each is deleted when its last holder lets go. Any thread may call. */
+/** A partition's files, which segments and checkpoints share. Each may be deleted once its last holder has let go. Any thread may call. */
 final class SharedFiles {
     private final CheckedFolder folder;
     private final String stem;
     private final Map<String, Integer> holders = new HashMap<>();
+    private final NavigableSet<String> unused = new TreeSet<>();
+    private final Object deleting = new Object();
     private long named;
     private volatile boolean closed;
 
@@ -31,23 +34,47 @@ final class SharedFiles {
         return stem + "-" + Long.toString(named++, Character.MAX_RADIX);
     }
 
-    synchronized void hold(Collection<String> names) {
-        names.forEach(name -> holders.merge(name, 1, Integer::sum));
-    }
-
-    void release(Collection<String> names) {
-        List<String> unused = new ArrayList<>();
-        synchronized (this) {
-            for (String name : names) {
-                if (holders.compute(name, (key, count) -> count == null || count == 1 ? null : count - 1) == null) {
-                    unused.add(name);
+    /** Keeps these files, if they are still there. */
+    void hold(Collection<String> names) {
+        synchronized (deleting) {
+            synchronized (this) {
+                for (String name : names) {
+                    holders.merge(name, 1, Integer::sum);
+                    unused.remove(name);
                 }
             }
         }
-        // A file that stays behind is deleted at the next opening, and that may be using these already.
-        if (!closed) {
-            IOUtils.deleteFilesIgnoringExceptions(folder, unused);
+    }
+
+    /** It never waits for the disk, so a write or a search may call it. */
+    synchronized void release(Collection<String> names) {
+        for (String name : names) {
+            if (holders.compute(name, (key, count) -> count == null || count == 1 ? null : count - 1) == null) {
+                unused.add(name);
+            }
         }
+    }
+
+    synchronized boolean hasUnused() {
+        return !unused.isEmpty();
+    }
+
+    /** A file that stays behind is deleted at the next opening. */
+    void deleteUnused() {
+        while (true) {
+            synchronized (deleting) {
+                String name = takeUnused();
+                // The next opening may be using the folder already.
+                if (name == null || closed) {
+                    return;
+                }
+                IOUtils.deleteFilesIgnoringExceptions(folder, name);
+            }
+        }
+    }
+
+    private synchronized @Nullable String takeUnused() {
+        return unused.pollFirst();
     }
 
     void requireOpen() {

@@ -24,7 +24,7 @@ import org.apache.lucene.util.IOUtils;
 /**
  * Documents that were indexed together: a Lucene index of one segment with no deletions, and a {@link SourceFile}. It never
  * changes, needs no other file, and means the same on every copy of a partition. Any thread may use it while it holds a
- * reference, and the last {@link #release} deletes the files, unless a checkpoint has them.
+ * reference, and after the last {@link #release} its files are deleted, unless a checkpoint has them.
  */
 public final class StoredSegment {
     static final String SOURCES = "docs";

@@ -79,7 +79,7 @@ class StoreModelTest {
             case 7 -> copy.store.unpin(copy.checkpoint());
             case 8 -> held.add(ViewCheck.of(history, copy));
             case 9 -> restart(which);
-            default -> {}
+            default -> copy.store.deleteUnusedFiles();
         }
         if (copy != copies.get(which)) {
             return;
@@ -161,6 +161,7 @@ class StoreModelTest {
         assertThat(copy.store.searchable()).isEqualTo(copy.applied);
         assertThat(copy.store.isFull()).isFalse();
         IndexStore.Pin pin = copy.checkpoint();
+        copy.store.deleteUnusedFiles();
         assertThat(copy.disk.listAll())
                 .as("no other file is left")
                 .containsExactlyInAnyOrderElementsOf(
