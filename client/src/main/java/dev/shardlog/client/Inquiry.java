@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 /** Asks shards for a producer's {@link LastEntries} until each has answered, from a writer that knows some version of the aliases. */
 final class Inquiry {
     private static final Duration PAUSE = Duration.ofMillis(10);
-    private static final Duration TIMEOUT = Duration.ofMillis(500);
 
     private final Loop loop;
     private final Network network;
@@ -53,7 +52,8 @@ final class Inquiry {
                 .filter(shard -> routes.owners()[shard] >= 0)
                 .forEach(shard -> byOwner.computeIfAbsent(routes.owners()[shard], owner -> new ArrayList<>())
                         .add(shard));
-        Duration timeout = Duration.ofNanos(Math.clamp(deadlineNs - loop.nowNs(), 1, TIMEOUT.toNanos()));
+        Duration timeout = Duration.ofNanos(Math.clamp(
+                deadlineNs - loop.nowNs(), 1, loop.timings().writerLookup().toNanos()));
         List<CompletableFuture<Done>> asked = new ArrayList<>();
         byOwner.forEach((owner, shards) -> asked.add(
                 loop.within(timeout, "asking a writer", ask(routes.writers().get(owner), shards))));
@@ -66,7 +66,10 @@ final class Inquiry {
     }
 
     private CompletableFuture<Done> ask(Address writer, List<Integer> shards) {
-        return network.call(writer, new LastEntries(producer, shards), TIMEOUT)
+        return network.call(
+                        writer,
+                        new LastEntries(producer, shards),
+                        loop.timings().writerLookup())
                 .thenCompose(answer -> answer.aliases() > router.aliases().version()
                         ? router.fetchAliases(writer).thenApply(fetched -> answer)
                         : completedFuture(answer))

@@ -16,9 +16,6 @@ import java.util.function.Supplier;
 public final class RouteWatcher {
     private static final Duration TICK = Duration.ofMillis(20);
     private static final Duration WHEN_CALM = Duration.ofSeconds(2);
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-    private static final Duration LONGEST_SILENCE = WHEN_CALM.plus(TIMEOUT);
 
     private final Loop loop;
     private final Network network;
@@ -57,7 +54,7 @@ public final class RouteWatcher {
             turn = (turn + 1) % writers.size();
             ask(writers.get(turn));
         }
-        if (!bootstrapping && loop.hasElapsed(heardNs, LONGEST_SILENCE)) {
+        if (!bootstrapping && loop.hasElapsed(heardNs, WHEN_CALM.plus(timeout()))) {
             bootstrapping = true;
             loop.after(bootstrap.get().thenAccept(router::update), () -> {
                 bootstrapping = false;
@@ -67,7 +64,11 @@ public final class RouteWatcher {
     }
 
     private void ask(Address writer) {
-        loop.when(network.call(writer, new Routes.Lookup(), TIMEOUT), this::hear, unreachable -> {});
+        loop.when(network.call(writer, new Routes.Lookup(), timeout()), this::hear, unreachable -> {});
+    }
+
+    private Duration timeout() {
+        return loop.timings().writerLookup().multipliedBy(2);
     }
 
     private void hear(Routes routes) {

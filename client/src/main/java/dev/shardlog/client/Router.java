@@ -49,7 +49,6 @@ public final class Router {
     private static final Duration REFUSAL_COUNTS_FOR = Duration.ofMillis(200);
 
     private static final int MESSAGE_BYTES = 1 << 20;
-    private static final Duration SLOW_ANSWER = Duration.ofMillis(300);
 
     /** One message. Its entries share a writer, a timeout and a version of the aliases. */
     private final class Call {
@@ -186,7 +185,7 @@ public final class Router {
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
         this.flush = new Trigger(loop, LINGER, this::flush);
-        this.lastPauseNs = loop.nowNs() - SLOW_ANSWER.toNanos();
+        this.lastPauseNs = loop.nowNs() - loop.timings().slowAnswer().toNanos();
         noteTime(routes);
     }
 
@@ -325,8 +324,10 @@ public final class Router {
     /** Whether anything suggests that the routes may be stale. */
     boolean isTroubled() {
         return !paused.isEmpty()
-                || !loop.hasElapsed(lastPauseNs, SLOW_ANSWER)
-                || (!calls.isEmpty() && loop.hasElapsed(calls.iterator().next().sentNs, SLOW_ANSWER));
+                || !loop.hasElapsed(lastPauseNs, loop.timings().slowAnswer())
+                || (!calls.isEmpty()
+                        && loop.hasElapsed(
+                                calls.iterator().next().sentNs, loop.timings().slowAnswer()));
     }
 
     void schedule(ShardQueue lane) {

@@ -48,7 +48,6 @@ import org.jspecify.annotations.Nullable;
  * leader. A node whose relay does not deliver such a version at once goes back to the members for a while.
  */
 public final class MetadataClient implements Metadata {
-    private static final Duration SHORTEST_FETCH = Duration.ofMillis(500);
     private static final Duration LONGEST_FETCH = Duration.ofSeconds(30);
     private static final int MAX_SYNC_ROUNDS = 4;
 
@@ -107,7 +106,7 @@ public final class MetadataClient implements Metadata {
         this.seeker = new MemberSeeker(loop, network, configured);
         this.syncRound =
                 new Trigger(loop, sibling == null ? Duration.ZERO : MetadataProtocol.READ_GAP, this::startSyncRound);
-        this.fetchTimeout = new GrowingTimeout(loop, SHORTEST_FETCH, LONGEST_FETCH);
+        this.fetchTimeout = new GrowingTimeout(loop, timings.metadataCall().dividedBy(4), LONGEST_FETCH);
         this.sibling = sibling;
         this.avoidsRelayUntilNs = loop.nowNs();
         this.release = release;

@@ -41,10 +41,6 @@ final class Sockets {
             false);
 
     private static final boolean EPOLL = Epoll.isAvailable();
-    private static final int CONNECT_TIMEOUT_MS = 1000;
-
-    /** TCP backs off for minutes when packets vanish. A new connection notices a healed network within a second. */
-    private static final int UNACKNOWLEDGED_LIMIT_MS = 5000;
 
     private Sockets() {}
 
@@ -77,10 +73,13 @@ final class Sockets {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
+                        loop.timings().dial().toMillis())
                 .handler(pipeline(tls, () -> List.of(new SelfConnectionGuard(), handler)));
         if (EPOLL) {
-            bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MS);
+            // TCP backs off for minutes when packets vanish. A new connection notices a healed network within one dial.
+            bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, (int)
+                    loop.timings().unacknowledged().toMillis());
         }
         return bootstrap.connect(to);
     }

@@ -26,6 +26,10 @@ public record Timings(double scale) {
                 overdueHeartbeat(),
                 heartbeat().multipliedBy(2));
         ascending("a node is judged only after several heartbeats", heartbeat().multipliedBy(3), steadySilence());
+        ascending("a producer asks for routes by the time that they change", slowAnswer(), steadySilence());
+        ascending("a connection outlasts the calls on it", dial(), metadataCall(), memberCall(), unacknowledged());
+        ascending("a candidate has its votes before the next election", candidacy(), election());
+        ascending("a member that is silent is passed over before a node is judged", metadataHedge(), steadySilence());
         ascending("doubt makes the detector slower", steadySilence(), nodeSilence(), patientSilence(), settling());
         ascending(
                 "one silent server is replaced before its backend is left",
@@ -117,6 +121,11 @@ public record Timings(double scale) {
     /** How long a request to the metadata is tried before its outcome is unknown. */
     public Duration metadataCall() {
         return millis(2000);
+    }
+
+    /** How long one metadata member waits for another's answer. A transfer of a large state starts with this, and may take more. */
+    public Duration memberCall() {
+        return millis(3000);
     }
 
     /** The longest that a member or a relay holds a poll for patches when nothing happens. */
@@ -343,6 +352,28 @@ public record Timings(double scale) {
     }
 
     // Producers.
+
+    /** The wait for a writer's answer after which a producer starts to ask whether its shards have moved. */
+    public Duration slowAnswer() {
+        return millis(300);
+    }
+
+    /** How long a producer waits for what a writer answers from memory, such as its routes. */
+    public Duration writerLookup() {
+        return millis(500);
+    }
+
+    // Connections.
+
+    /** How long one attempt to connect may take. */
+    public Duration dial() {
+        return millis(1000);
+    }
+
+    /** For how long TCP may retransmit before the connection is given up, and dialled again. */
+    public Duration unacknowledged() {
+        return millis(5000);
+    }
 
     private Duration millis(long unscaled) {
         return Duration.ofNanos((long) (unscaled * scale * 1e6));

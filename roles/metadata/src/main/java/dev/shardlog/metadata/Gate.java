@@ -50,7 +50,6 @@ import org.slf4j.LoggerFactory;
 final class Gate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
     private static final Duration ROUND = Duration.ofMillis(100);
-    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration LONGEST_HANDOVER = Duration.ofMinutes(1);
     private static final Duration QUIET_FOR = Duration.ofSeconds(10);
 
@@ -102,7 +101,7 @@ final class Gate {
         this.network = network;
         this.self = self;
         this.members = members;
-        this.handOverTimeout = new GrowingTimeout(loop, SURVEY_TIMEOUT, LONGEST_HANDOVER);
+        this.handOverTimeout = new GrowingTimeout(loop, loop.timings().dial(), LONGEST_HANDOVER);
         this.source = self;
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
@@ -162,7 +161,10 @@ final class Gate {
         for (Address member : members) {
             if (!member.equals(self) && asked.add(member)) {
                 loop.when(
-                        network.call(member, new SurveyMember(members), SURVEY_TIMEOUT),
+                        network.call(
+                                member,
+                                new SurveyMember(members),
+                                loop.timings().dial()),
                         standing -> {
                             asked.remove(member);
                             standings.put(member, standing);

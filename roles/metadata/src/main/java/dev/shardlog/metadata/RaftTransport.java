@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     @WireName("metadata.raft-call")
     record RaftCall(Address from, PeerMessage message) implements Request<RaftAnswer> {}
@@ -70,7 +69,7 @@ final class RaftTransport implements Transport {
         this.successors = successors;
         this.transfers = transfers;
         this.release = release;
-        this.pieceTimeout = new GrowingTimeout(loop, TIMEOUT, Duration.ofMinutes(1));
+        this.pieceTimeout = new GrowingTimeout(loop, loop.timings().memberCall(), Duration.ofMinutes(1));
         this.members = members;
         this.loop = loop;
         this.network = network;
@@ -157,14 +156,16 @@ final class RaftTransport implements Transport {
             receivingSnapshot.add(to);
         }
         loop.when(
-                network.call(to, new RaftCall(self, message), TIMEOUT).whenComplete((answer, error) -> {
-                    if (bulky) {
-                        // A follower that refuses is still busy with an earlier offer, and each one holds a transfer.
-                        loop.schedule(
-                                error == null ? Duration.ZERO : Duration.ofSeconds(1),
-                                () -> receivingSnapshot.remove(to));
-                    }
-                }),
+                network.call(to, new RaftCall(self, message), loop.timings().memberCall())
+                        .whenComplete((answer, error) -> {
+                            if (bulky) {
+                                // A follower that refuses is still busy with an earlier offer, and each one holds a
+                                // transfer.
+                                loop.schedule(
+                                        error == null ? Duration.ZERO : Duration.ofSeconds(1),
+                                        () -> receivingSnapshot.remove(to));
+                            }
+                        }),
                 answer -> {
                     if (answer.reply() instanceof PeerMessage.Appended) {
                         successors.answered(to, answer.flushNs());
