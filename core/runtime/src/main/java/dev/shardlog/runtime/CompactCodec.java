@@ -1,5 +1,7 @@
 package dev.shardlog.runtime;
 
+import java.lang.invoke.MutableCallSite;
+import java.lang.invoke.MethodType;
 import static java.lang.invoke.MethodType.methodType;
 import static java.util.Objects.requireNonNull;
 
@@ -36,31 +38,51 @@ import org.jspecify.annotations.Nullable;
  * The fingerprint covers every name and type within, so a node of another release refuses what it would misread.
  */
 final class CompactCodec {
-    /** How one type is written and read. */
-    private record Form(Writer writer, Reader reader) {}
+    private static final MethodType WRITES_ANY = methodType(void.class, CompactOutput.class, Object.class);
+    private static final MethodType READS_ANY = methodType(Object.class, CompactInput.class);
 
-    private interface Writer {
-        void write(CompactOutput out, Object value) throws Throwable;
+    /** The names, in {@link CompactOutput} and {@link CompactInput}, of the methods for plain values. */
+    private static final Map<Class<?>, String> PLAIN = Map.of(
+            boolean.class, "truth",
+            int.class, "integer",
+            long.class, "number",
+            Long.class, "number",
+            float.class, "single",
+            double.class, "real",
+            String.class, "text",
+            byte[].class, "bytes",
+            long[].class, "numbers");
+
+    /**
+     * How one type is written and read. Handles that are joined are compiled as one, where an object for each component
+     * would cost several jumps to code that is seldom in the cache.
+     */
+    private record Form(MethodHandle writer, MethodHandle reader) {
+        Form as(Class<?> type) {
+            return new Form(
+                    writer.asType(WRITES_ANY.changeParameterType(1, type)),
+                    reader.asType(READS_ANY.changeReturnType(type)));
+        }
     }
 
-    private interface Reader {
-        Object read(CompactInput in) throws Throwable;
-    }
-
-    private final Map<Class<?>, RecordForm> records = new HashMap<>();
-    private final RecordForm root;
+    private final Map<Class<?>, Form> records = new HashMap<>();
+    private final Form root;
     private int fingerprint;
 
     /** Throws if something within the type has no form. */
     CompactCodec(Class<?> type) {
-        this.root = recordForm(type);
+        try {
+            this.root = recordOf(type);
+        } catch (ReflectiveOperationException hidden) {
+            throw new IllegalArgumentException(type + " has no compact form", hidden);
+        }
     }
 
     void encode(Object value, OutputStream stream) {
         try {
             CompactOutput out = new CompactOutput(stream);
             out.number(fingerprint);
-            root.write(out, value);
+            root.writer().invokeExact(out, value);
             out.flush();
         } catch (RuntimeException | Error bug) {
             throw bug;
@@ -75,7 +97,7 @@ final class CompactCodec {
             if (in.number() != fingerprint) {
                 throw CompactInput.malformed("it has the fields of another release");
             }
-            Object value = root.read(in);
+            Object value = (Object) root.reader().invokeExact(in);
             in.requireEnd();
             return value;
         } catch (Failure | Error asItIs) {
@@ -89,192 +111,102 @@ final class CompactCodec {
         fingerprint = 31 * fingerprint + trait.toString().hashCode();
     }
 
-    private Form formOf(AnnotatedType type) {
+    private Form formOf(AnnotatedType type) throws ReflectiveOperationException {
         Class<?> raw = (Class<?>)
                 (type.getType() instanceof ParameterizedType generic ? generic.getRawType() : type.getType());
-        if (type instanceof AnnotatedParameterizedType generic) {
-            AnnotatedType[] within = generic.getAnnotatedActualTypeArguments();
-            note(raw.getName());
-            Invariants.require(raw == List.class || raw == Map.class, "only lists and maps have a compact form");
-            return raw == List.class ? listOf(formOf(within[0])) : mapOf(formOf(within[0]), formOf(within[1]));
-        }
         if (raw.isRecord()) {
-            RecordForm record = recordForm(raw);
-            return new Form(record, record);
+            return recordOf(raw);
         }
-        return raw.isEnum() ? enumOf(raw.getEnumConstants()) : raw.isSealed() ? sealedOf(raw) : plainOf(raw);
-    }
-
-    private Form plainOf(Class<?> type) {
-        note(type.getName());
-        return switch (type.getCanonicalName()) {
-            case "boolean" -> new Form((out, value) -> out.number((Boolean) value ? 1 : 0), in -> in.choice(2) == 1);
-            case "int", "java.lang.Integer" ->
-                new Form((out, value) -> out.number((Integer) value), in -> Math.toIntExact(in.number()));
-            case "long", "java.lang.Long" -> new Form((out, value) -> out.number((Long) value), CompactInput::number);
-            case "float" ->
-                new Form(
-                        (out, value) -> out.number(Float.floatToRawIntBits((Float) value)),
-                        in -> Float.intBitsToFloat((int) in.number()));
-            case "double" ->
-                new Form(
-                        (out, value) -> out.number(Double.doubleToRawLongBits((Double) value)),
-                        in -> Double.longBitsToDouble(in.number()));
-            case "java.lang.String" -> new Form((out, value) -> out.text((String) value), CompactInput::text);
-            case "byte[]" -> new Form((out, value) -> out.bytes((byte[]) value), CompactInput::bytes);
-            case "long[]" ->
-                new Form(
-                        (out, value) -> {
-                            out.number(((long[]) value).length);
-                            for (long number : (long[]) value) {
-                                out.number(number);
-                            }
-                        },
-                        in -> {
-                            long[] numbers = new long[in.count()];
-                            for (int i = 0; i < numbers.length; i++) {
-                                numbers[i] = in.number();
-                            }
-                            return numbers;
-                        });
-            default -> throw new IllegalArgumentException(type + " has no compact form");
-        };
-    }
-
-    private Form enumOf(Object[] constants) {
-        note(Arrays.toString(constants));
-        return new Form(
-                (out, value) -> out.number(Arrays.asList(constants).indexOf(value)),
-                in -> constants[in.choice(constants.length)]);
-    }
-
-    private Form sealedOf(Class<?> type) {
-        List<Class<?>> kinds = Arrays.stream(type.getPermittedSubclasses())
-                .sorted(Comparator.comparing(Wire::nameOf))
-                .toList();
-        kinds.forEach(kind -> note(Wire.nameOf(kind)));
-        RecordForm[] forms = kinds.stream().map(this::recordForm).toArray(RecordForm[]::new);
-        return new Form(
-                (out, value) -> {
-                    int kind = kinds.indexOf(value.getClass());
-                    out.number(kind);
-                    forms[kind].write(out, value);
-                },
-                in -> forms[in.choice(forms.length)].read(in));
-    }
-
-    private static Form listOf(Form element) {
-        return new Form(
-                (out, value) -> {
-                    List<?> list = (List<?>) value;
-                    out.number(list.size());
-                    for (Object each : list) {
-                        element.writer().write(out, each);
-                    }
-                },
-                in -> {
-                    int count = in.count();
-                    List<Object> list = count == 0 ? List.of() : new ArrayList<>(count);
-                    while (list.size() < count) {
-                        list.add(element.reader().read(in));
-                    }
-                    return list;
-                });
-    }
-
-    private static Form mapOf(Form keys, Form values) {
-        return new Form(
-                (out, value) -> {
-                    Map<?, ?> map = (Map<?, ?>) value;
-                    out.number(map.size());
-                    for (Map.Entry<?, ?> entry : map.entrySet()) {
-                        keys.writer().write(out, entry.getKey());
-                        values.writer().write(out, entry.getValue());
-                    }
-                },
-                in -> {
-                    Map<Object, Object> map = new LinkedHashMap<>();
-                    for (int left = in.count(); left > 0; left--) {
-                        map.put(keys.reader().read(in), values.reader().read(in));
-                    }
-                    return map;
-                });
+        if (raw.isEnum()) {
+            note(Arrays.toString(raw.getEnumConstants()));
+            List<?> constants = List.of(raw.getEnumConstants());
+            return named("constant", List.of(constants), List.of(constants));
+        }
+        if (raw.isSealed()) {
+            List<Class<?>> kinds = Arrays.stream(raw.getPermittedSubclasses())
+                    .sorted(Comparator.comparing(Wire::nameOf))
+                    .toList();
+            List<Form> forms = new ArrayList<>();
+            for (Class<?> kind : kinds) {
+                note(Wire.nameOf(kind));
+                forms.add(recordOf(kind));
+            }
+            return named(
+                    "kind",
+                    List.of(kinds, forms.stream().map(Form::writer).toList()),
+                    List.of(forms.stream().map(Form::reader).toList()));
+        }
+        note(raw.getName());
+        if (type instanceof AnnotatedParameterizedType generic && (raw == List.class || raw == Map.class)) {
+            List<Form> within = new ArrayList<>();
+            for (AnnotatedType argument : generic.getAnnotatedActualTypeArguments()) {
+                within.add(formOf(argument));
+            }
+            return around(raw == List.class ? "list" : "map", within);
+        }
+        return named(PLAIN.getOrDefault(raw, raw.getName()), List.of(), List.of());
     }
 
     /** A record may hold its own type, so it is listed before its components are looked at. */
-    private RecordForm recordForm(Class<?> type) {
-        RecordForm form = records.get(type);
-        if (form == null) {
-            try {
-                form = new RecordForm(type);
-                records.put(type, form);
-                RecordComponent[] components = type.getRecordComponents();
-                for (int i = 0; i < components.length; i++) {
-                    form.components[i] = componentOf(components[i]);
-                }
-            } catch (ReflectiveOperationException hidden) {
-                throw new IllegalArgumentException(type + " has no compact form", hidden);
-            }
+    private Form recordOf(Class<?> type) throws ReflectiveOperationException {
+        Form known = records.get(type);
+        if (known != null) {
+            return known;
         }
+        MutableCallSite writes = new MutableCallSite(WRITES_ANY);
+        MutableCallSite reads = new MutableCallSite(READS_ANY);
+        records.put(type, new Form(writes.dynamicInvoker(), reads.dynamicInvoker()));
+
+        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+        RecordComponent[] components = type.getRecordComponents();
+        MethodHandle writer = MethodHandles.empty(WRITES_ANY);
+        MethodHandle[] readers = new MethodHandle[components.length];
+        for (int i = components.length - 1; i >= 0; i--) {
+            RecordComponent component = components[i];
+            boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+            note(component.getName() + nullable);
+            Form plain = formOf(component.getAnnotatedType());
+            Form form = (nullable ? around("nullable", List.of(plain)) : plain).as(component.getType());
+            MethodHandle own = MethodHandles.filterArguments(form.writer(), 1, lookup.unreflect(component.getAccessor()));
+            writer = MethodHandles.foldArguments(writer, own.asType(WRITES_ANY));
+            readers[i] = form.reader();
+        }
+        MethodHandle constructor = lookup.findConstructor(
+                type,
+                methodType(
+                        void.class,
+                        Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new)));
+        // Filters run from left to right.
+        MethodHandle reader = MethodHandles.filterArguments(constructor, 0, readers);
+        reader = MethodHandles.permuteArguments(reader, READS_ANY.changeReturnType(type), new int[readers.length]);
+        Form form = new Form(writer, reader.asType(READS_ANY));
+        writes.setTarget(form.writer());
+        reads.setTarget(form.reader());
+        records.put(type, form);
         return form;
     }
 
-    private Component componentOf(RecordComponent component) throws IllegalAccessException {
-        boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        note(component.getName() + nullable);
-        Method accessor = component.getAccessor();
-        accessor.setAccessible(true);
-        Form form = formOf(component.getAnnotatedType());
-        return new Component(
-                MethodHandles.lookup().unreflect(accessor).asType(methodType(Object.class, Object.class)),
-                nullable,
-                form.writer(),
-                form.reader());
+    /** A form whose methods take those of what is within it. */
+    private static Form around(String name, List<Form> within) throws ReflectiveOperationException {
+        return named(
+                name,
+                within.stream().map(form -> form.as(Object.class).writer()).toList(),
+                within.stream().map(form -> form.as(Object.class).reader()).toList());
     }
 
-    private record Component(MethodHandle accessor, boolean nullable, Writer writer, Reader reader) {}
+    /** The methods of this name, with their first arguments given. */
+    private static Form named(String name, List<?> forWriting, List<?> forReading) throws ReflectiveOperationException {
+        return new Form(
+                MethodHandles.insertArguments(methodOf(CompactOutput.class, name), 1, forWriting.toArray()),
+                MethodHandles.insertArguments(methodOf(CompactInput.class, name), 1, forReading.toArray()));
+    }
 
-    private static final class RecordForm implements Writer, Reader {
-        final Component[] components;
-        private final MethodHandle constructor;
-
-        RecordForm(Class<?> type) throws ReflectiveOperationException {
-            Class<?>[] types = Arrays.stream(type.getRecordComponents())
-                    .map(RecordComponent::getType)
-                    .toArray(Class<?>[]::new);
-            Constructor<?> canonical = type.getDeclaredConstructor(types);
-            canonical.setAccessible(true);
-            this.components = new Component[types.length];
-            this.constructor = MethodHandles.lookup()
-                    .unreflectConstructor(canonical)
-                    .asSpreader(Object[].class, types.length)
-                    .asType(methodType(Object.class, Object[].class));
-        }
-
-        @Override
-        public void write(CompactOutput out, Object record) throws Throwable {
-            for (Component component : components) {
-                Object value = (Object) component.accessor().invokeExact(record);
-                if (component.nullable()) {
-                    out.number(value == null ? 0 : 1);
-                }
-                if (value != null || !component.nullable()) {
-                    component.writer().write(out, requireNonNull(value));
-                }
+    private static MethodHandle methodOf(Class<?> owner, String name) throws ReflectiveOperationException {
+        for (Method method : owner.getDeclaredMethods()) {
+            if (method.getName().equals(name)) {
+                return MethodHandles.lookup().unreflect(method);
             }
         }
-
-        @Override
-        public Object read(CompactInput in) throws Throwable {
-            in.enter();
-            @Nullable Object[] values = new Object[components.length];
-            for (int i = 0; i < values.length; i++) {
-                if (!components[i].nullable() || in.choice(2) == 1) {
-                    values[i] = components[i].reader().read(in);
-                }
-            }
-            in.leave();
-            return (Object) constructor.invokeExact(values);
-        }
+        throw new NoSuchMethodException(name);
     }
 }

@@ -1,10 +1,16 @@
 package dev.shardlog.runtime;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.lang.invoke.MethodHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 
-/** Reads the plain values of a {@link CompactCodec}. Each method throws {@code INVALID} unless the bytes hold its value. */
+/** Reads the values of a {@link CompactCodec}, which finds these methods by name. Each throws {@code INVALID} unless the bytes hold its value. */
 final class CompactInput {
     private final byte[] bytes;
     private final int end;
@@ -59,14 +65,66 @@ final class CompactInput {
         return new String(bytes, at - length, length, UTF_8);
     }
 
-    void enter() {
+    boolean truth() {
+        return choice(2) == 1;
+    }
+
+    int integer() {
+        return Math.toIntExact(number());
+    }
+
+    float single() {
+        return Float.intBitsToFloat(integer());
+    }
+
+    double real() {
+        return Double.longBitsToDouble(number());
+    }
+
+    long[] numbers() {
+        long[] numbers = new long[count()];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = number();
+        }
+        return numbers;
+    }
+
+    Object constant(List<?> constants) {
+        return constants.get(choice(constants.size()));
+    }
+
+    Object kind(List<MethodHandle> readers) throws Throwable {
+        return within(readers.get(choice(readers.size())));
+    }
+
+    @Nullable Object nullable(MethodHandle reader) throws Throwable {
+        return truth() ? within(reader) : null;
+    }
+
+    List<Object> list(MethodHandle elements) throws Throwable {
+        int count = count();
+        List<Object> list = count == 0 ? List.of() : new ArrayList<>(count);
+        for (; count > 0; count--) {
+            list.add(within(elements));
+        }
+        return list;
+    }
+
+    Map<Object, Object> map(MethodHandle keys, MethodHandle values) throws Throwable {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int left = count(); left > 0; left--) {
+            map.put(within(keys), within(values));
+        }
+        return map;
+    }
+
+    private Object within(MethodHandle reader) throws Throwable {
         if (++depth > Codecs.DEPTH) {
             throw malformed("it is nested too deeply");
         }
-    }
-
-    void leave() {
+        Object value = (Object) reader.invokeExact(this);
         depth--;
+        return value;
     }
 
     void requireEnd() {
