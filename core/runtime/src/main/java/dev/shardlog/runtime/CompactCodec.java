@@ -1,16 +1,14 @@
 package dev.shardlog.runtime;
 
-import java.lang.invoke.MutableCallSite;
-import java.lang.invoke.MethodType;
 import static java.lang.invoke.MethodType.methodType;
-import static java.util.Objects.requireNonNull;
 
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.MutableCallSite;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -18,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,15 +40,26 @@ final class CompactCodec {
 
     /** The names, in {@link CompactOutput} and {@link CompactInput}, of the methods for plain values. */
     private static final Map<Class<?>, String> PLAIN = Map.of(
-            boolean.class, "truth",
-            int.class, "integer",
-            long.class, "number",
-            Long.class, "number",
-            float.class, "single",
-            double.class, "real",
-            String.class, "text",
-            byte[].class, "bytes",
-            long[].class, "numbers");
+            boolean.class,
+            "truth",
+            int.class,
+            "integer",
+            Integer.class,
+            "integer",
+            long.class,
+            "number",
+            Long.class,
+            "number",
+            float.class,
+            "single",
+            double.class,
+            "real",
+            String.class,
+            "text",
+            byte[].class,
+            "bytes",
+            long[].class,
+            "numbers");
 
     /**
      * How one type is written and read. Handles that are joined are compiled as one, where an object for each component
@@ -167,7 +175,8 @@ final class CompactCodec {
             note(component.getName() + nullable);
             Form plain = formOf(component.getAnnotatedType());
             Form form = (nullable ? around("nullable", List.of(plain)) : plain).as(component.getType());
-            MethodHandle own = MethodHandles.filterArguments(form.writer(), 1, lookup.unreflect(component.getAccessor()));
+            MethodHandle own =
+                    MethodHandles.filterArguments(form.writer(), 1, lookup.unreflect(component.getAccessor()));
             writer = MethodHandles.foldArguments(writer, own.asType(WRITES_ANY));
             readers[i] = form.reader();
         }

@@ -1,14 +1,14 @@
 package dev.shardlog.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.lang.invoke.MethodHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the values of a {@link CompactCodec}, which finds these methods by name. Each throws {@code INVALID} unless the bytes hold its value. */
 final class CompactInput {
@@ -97,7 +97,8 @@ final class CompactInput {
         return within(readers.get(choice(readers.size())));
     }
 
-    @Nullable Object nullable(MethodHandle reader) throws Throwable {
+    @Nullable
+    Object nullable(MethodHandle reader) throws Throwable {
         return truth() ? within(reader) : null;
     }
 

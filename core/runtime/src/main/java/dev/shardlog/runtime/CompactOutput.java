@@ -1,13 +1,13 @@
 package dev.shardlog.runtime;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.lang.invoke.MethodHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandle;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the values of a {@link CompactCodec}, which finds these methods by name. */
 final class CompactOutput {

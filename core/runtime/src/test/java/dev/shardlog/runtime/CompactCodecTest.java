@@ -29,7 +29,7 @@ class CompactCodecTest {
             String text,
             byte[] bytes,
             Failure.Kind kind,
-            Map<String, Long> counts,
+            Map<Integer, Long> counts,
             Tree tree) {}
 
     @Compact
@@ -48,7 +48,7 @@ class CompactCodecTest {
                 "caf\u00e9 \uD83D\uDE00",
                 bytes,
                 Failure.Kind.GONE,
-                Map.of("a", 1L),
+                Map.of(7, 1L),
                 tree);
     }
 
