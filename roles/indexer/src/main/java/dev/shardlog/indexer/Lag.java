@@ -24,6 +24,12 @@ final class Lag {
     private boolean asking;
     private boolean caughtUp;
 
+    /** How long the last probe took. The log has gone on meanwhile, so the replica may well be as far behind as that. */
+    private long lastMillis;
+
+    /** Whether it has come close to the tail since it opened. */
+    private boolean settled;
+
     Lag(Loop loop, LogSource log, List<Integer> shards) {
         this.loop = loop;
         this.log = log;
@@ -35,7 +41,11 @@ final class Lag {
         if (probing && tails.size() == shards.size()) {
             long[] wanted = shards.stream().mapToLong(tails::get).toArray();
             probing = !Positions.reach(searchable, wanted);
-            caughtUp |= !probing;
+            if (!probing) {
+                caughtUp = true;
+                lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
+                settled |= lastMillis <= TOLERATED.toMillis() / 2;
+            }
         }
         if (!probing && loop.hasElapsed(probedNs, PROBE_PERIOD)) {
             probing = true;
@@ -62,12 +72,17 @@ final class Lag {
     }
 
     boolean isLagging() {
-        return millis() > TOLERATED.toMillis();
+        return !settled || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */
     boolean isBehind() {
         return tails.size() == shards.size() && millis() > TOLERATED.toMillis() / 2;
+    }
+
+    /** Whether it is lagging, or was well on the way to that when last measured. */
+    boolean isSlow() {
+        return isLagging() || isBehind() || lastMillis > TOLERATED.toMillis() / 2;
     }
 
     long millis() {

@@ -10,7 +10,6 @@ import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
-import dev.shardlog.indexer.segments.Borrowing;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -26,7 +25,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
@@ -69,12 +67,12 @@ final class Recovery {
     private final Worker lane;
     private final long bufferBytes;
     private final Consumer<String> progress;
+    private final PeerRecovery peers;
 
     /** Only the lane draws from it. */
     private final SplittableRandom seeds;
 
     private int localAttempts;
-    private long borrowedNs;
     private @Nullable Miss miss;
 
     /** @param tryLocal false if the local files are known to be older than the log */
@@ -91,6 +89,7 @@ final class Recovery {
         this.lane = lane;
         this.bufferBytes = bufferBytes;
         this.progress = progress;
+        this.peers = new PeerRecovery(around, partition, this::onFiles, this::folder, progress);
         this.seeds = new SplittableRandom(loop.random().nextLong());
         this.localAttempts = tryLocal ? LOCAL_ATTEMPTS : 0;
     }
@@ -110,8 +109,8 @@ final class Recovery {
 
     CompletableFuture<Opened> attempt() {
         // The sync also brings the type of every field that the files can hold.
-        return around.metadata()
-                .sync()
+        return (localAttempts > 0 ? peers.refresh() : completedFuture(false))
+                .thenCompose(copied -> around.metadata().sync())
                 .thenCompose(state -> fromLocalFiles(state)
                         .thenCompose(
                                 local -> local.isPresent() ? replayedIfInherited(local.get(), state) : rebuild(state)));
@@ -180,34 +179,15 @@ final class Recovery {
                         borrowed -> borrowed.isPresent() ? completedFuture(borrowed.get()) : fromBucketOrLog(state));
     }
 
-    /** Empty if no copy in this zone can lend a checkpoint. They are not asked again at once, since the bucket needs its turn. */
     private CompletableFuture<Optional<Opened>> fromPeer(ClusterState state) {
-        Snapshot snapshot = Snapshot.of(state, partition);
-        List<Member> lenders = Borrowing.lenders(state, partition.id(), around.name());
-        if (snapshot == null || lenders.isEmpty() || (miss != null && !loop.hasElapsed(borrowedNs, DOWNLOAD_AGAIN))) {
-            return completedFuture(Optional.empty());
-        }
-        progress.accept("copying the files of a peer");
-        Predicate<String> settled =
-                lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage());
-        return onFiles(this::folder)
-                .thenCompose(files -> new Borrowing(around.exchange(), partition.id(), files, this::onFiles, settled)
-                        .from(lenders)
-                        // The sync brings the type of every field that those newer files can hold.
-                        .thenCompose(copied -> !copied
-                                ? completedFuture(Optional.<Opened>empty())
-                                : around.metadata()
-                                        .sync()
-                                        .thenCompose(now ->
-                                                onFiles(() -> Optional.of(open(verified(files, now), now, null))))))
-                .exceptionally(error -> {
-                    LOG.warn(
-                            "partition {} cannot use a peer's files: {}",
-                            partition.id(),
-                            Failure.of(error).getMessage());
-                    return Optional.empty();
-                })
-                .whenComplete((opened, error) -> borrowedNs = loop.nowNs());
+        return peers.replace(state).thenCompose(copied -> {
+            if (!copied) {
+                return completedFuture(Optional.empty());
+            }
+            localAttempts = 1;
+            // The sync brings the type of every field that those newer files can hold.
+            return around.metadata().sync().thenCompose(this::fromLocalFiles);
+        });
     }
 
     private CompletableFuture<Opened> fromBucketOrLog(ClusterState state) {

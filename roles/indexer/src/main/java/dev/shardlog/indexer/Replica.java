@@ -239,7 +239,7 @@ final class Replica implements LocalCopy {
 
     @Override
     public boolean isBehind() {
-        return lag.isBehind() || lag.isLagging();
+        return lag.isSlow();
     }
 
     @Override

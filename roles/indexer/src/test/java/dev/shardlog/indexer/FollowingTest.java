@@ -333,6 +333,49 @@ class FollowingTest {
     }
 
     @Test
+    void aCopyWithOldFilesTakesAPeersInsteadOfReplaying() {
+        start(7);
+        run(10);
+        String old = without(leader()).getFirst();
+        rig.nodes.get(old).kill();
+        run(20);
+        rig.restart(old, rig.disks.get(old));
+        run(3);
+
+        assertThat(rig.conditions.get(old).ready()).isTrue();
+        assertThat(figure(old, "documents_inverted")).isLessThan(40);
+        assertAllAgree();
+    }
+
+    @Test
+    void oldFilesSurviveALenderThatFails() {
+        start(7);
+        run(10);
+        String old = without(leader()).getFirst();
+        rig.nodes.get(old).kill();
+        run(20);
+        Wires.Rule pieces = rig.world.wires().drop(message -> message.from().equals(old) && message.request() instanceof SegmentMessages.Read);
+        var _ = rig.bucket.refuse(call -> call.node().equals(old) && call.verb() == SimBucket.Verb.GET);
+        rig.restart(old, rig.disks.get(old));
+        rig.awaitReady();
+
+        assertThat(pieces.hits()).isPositive();
+        assertAllAgree();
+    }
+
+    @Test
+    void transfersFromAFrozenLeaderDoNotHoldUpThoseFromTheNext() {
+        start(2);
+        String first = leader();
+        var _ = rig.world.wires().drop(message -> message.from().equals(first) && message.request() instanceof SegmentMessages.Read);
+        rig.world.runFor(Duration.ofMillis(700));
+        rig.nodes.get(first).pause();
+        rig.world.runFor(Duration.ofMillis(800));
+
+        assertThat(inverting(without(first))).hasSize(1);
+    }
+
+    @Test
     void aFollowerUploadsOnlyWhatIsNew() {
         start(8);
         writing = false;

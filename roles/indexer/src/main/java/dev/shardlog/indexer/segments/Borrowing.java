@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +37,20 @@ public final class Borrowing {
     private final CheckedFolder folder;
     private final Worker lane;
     private final Predicate<String> lineages;
+    private final boolean keepsOld;
 
-    /** @param lineages those that the new copy may have */
+    /**
+     * @param lineages those that the new copy may have
+     * @param keepsOld whether the folder has a checkpoint that must stay until the new one is whole
+     */
     public Borrowing(
-            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages) {
+            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages, boolean keepsOld) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
         this.lane = lane;
         this.lineages = lineages;
+        this.keepsOld = keepsOld;
     }
 
     /** The other copies in this zone that are up. The leader comes last, since it has the most to do. */
@@ -85,11 +89,12 @@ public final class Borrowing {
                     if (!lineages.test(loan.lineage())) {
                         throw new Failure(Failure.Kind.CONFLICT, "its files are of another lineage");
                     }
-                    return lane.run(() -> keepOnly(held, loan))
-                            .thenCompose(kept -> copy(lender, loan))
-                            .thenCompose(copied -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
-                                    ? round(lender, loan.files(), number + 1)
-                                    : lane.run(() -> store(loan)));
+                    return lane.run(() -> keepsOld || number > 1 ? Done.DONE : keepOnly(held, loan))
+                            .thenCompose(room -> copy(lender, loan))
+                            .thenCompose(copied -> lane.run(() -> keepOnly(loan.files(), loan)))
+                            .thenCompose(kept -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
+                                    ? round(lender, loan.files(), number + 1).exceptionally(error -> kept)
+                                    : Done.now());
                 });
     }
 
@@ -112,19 +117,12 @@ public final class Borrowing {
         return sound;
     }
 
+    /** Keeps those of the files that the loan has, and moves any that are only in memory to the disk. */
     private Done keepOnly(List<IndexFiles.Identity> held, Loan loan) throws IOException {
         Set<IndexFiles.Identity> wanted = Set.copyOf(loan.files());
-        IndexFiles.keepOnly(
-                folder,
-                held.stream()
-                        .filter(wanted::contains)
-                        .map(IndexFiles.Identity::name)
-                        .collect(Collectors.toSet()));
-        return Done.DONE;
-    }
-
-    private Done store(Loan loan) throws IOException {
-        folder.sync(loan.files().stream().map(IndexFiles.Identity::name).toList());
+        List<String> names = held.stream().filter(wanted::contains).map(IndexFiles.Identity::name).toList();
+        folder.sync(names);
+        IndexFiles.keepOnly(folder, Set.copyOf(names));
         return Done.DONE;
     }
 }

@@ -52,12 +52,15 @@ final class Intake {
     /** @param positions how far to apply first. A document that is ahead of this copy would stay behind in its old segment */
     private record Arrived(StoredSegment segment, Offer offer, long[] positions) {}
 
+    /** Those that wait in vain for an earlier leader take no turn from the present one. */
+    private record Begun(Turn turn, @Nullable Peer from) {}
+
     private final SegmentExchange node;
     private final LocalCopy copy;
     private final Peers peers;
     private final Offers own;
     private final Runnable onArrival;
-    private final Map<String, Turn> transfers = new HashMap<>();
+    private final Map<String, Begun> transfers = new HashMap<>();
     private final List<Arrived> waiting = new ArrayList<>();
 
     /** Segments that have been here. One that was dropped holds nothing that this copy lacks. */
@@ -133,7 +136,7 @@ final class Intake {
             if (leader != null
                     && !transfers.containsKey(offer.id())
                     && waiting.size() < MOST_WAITING
-                    && transfers.values().stream().filter(turn::equals).count() < turn.atOnce) {
+                    && transfers.values().stream().filter(new Begun(turn, leader)::equals).count() < turn.atOnce) {
                 transfer(offer, turn);
             }
         }
@@ -143,7 +146,7 @@ final class Intake {
         String id = offer.id();
         Peer first = leader;
         long[] leadersApplied = requireNonNull(status).applied();
-        transfers.put(id, turn);
+        transfers.put(id, new Begun(turn, first));
         Worker lane = new Worker() {
             @Override
             public <T> CompletableFuture<T> run(Callable<T> task) {
