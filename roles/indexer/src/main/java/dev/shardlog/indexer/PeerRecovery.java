@@ -36,7 +36,12 @@ final class PeerRecovery {
     private boolean refreshed;
     private long triedNs;
 
-    PeerRecovery(IndexerContext around, Partition partition, Worker lane, Callable<CheckedFolder> folder, Consumer<String> progress) {
+    PeerRecovery(
+            IndexerContext around,
+            Partition partition,
+            Worker lane,
+            Callable<CheckedFolder> folder,
+            Consumer<String> progress) {
         this.around = around;
         this.loop = around.loop();
         this.partition = partition;
@@ -56,9 +61,11 @@ final class PeerRecovery {
         return lane.run(() -> CheckpointSummary.of(folder.call()))
                 .thenCompose(local -> local.isEmpty()
                         ? completedFuture(false)
-                        : around.log().tails(partition.shards()).thenCompose(tails -> isFarBehind(local.get(), tails)
-                                ? borrow(lenders, local.get().lineage()::equals, true)
-                                : completedFuture(false)))
+                        : around.log()
+                                .tails(partition.shards())
+                                .thenCompose(tails -> isFarBehind(local.get(), tails)
+                                        ? borrow(lenders, local.get().lineage()::equals, true)
+                                        : completedFuture(false)))
                 .exceptionally(error -> false);
     }
 
@@ -69,7 +76,10 @@ final class PeerRecovery {
         if (snapshot == null || lenders.isEmpty() || !loop.hasElapsed(triedNs, PAUSE)) {
             return completedFuture(false);
         }
-        return borrow(lenders, lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()), false)
+        return borrow(
+                        lenders,
+                        lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()),
+                        false)
                 .exceptionally(error -> false)
                 .whenComplete((copied, error) -> triedNs = loop.nowNs());
     }
@@ -84,6 +94,7 @@ final class PeerRecovery {
     private CompletableFuture<Boolean> borrow(List<Member> lenders, Predicate<String> lineages, boolean keepsOld) {
         progress.accept("copying the files of a peer");
         return lane.run(folder)
-                .thenCompose(files -> new Borrowing(around.exchange(), partition.id(), files, lane, lineages, keepsOld).from(lenders));
+                .thenCompose(files -> new Borrowing(around.exchange(), partition.id(), files, lane, lineages, keepsOld)
+                        .from(lenders));
     }
 }

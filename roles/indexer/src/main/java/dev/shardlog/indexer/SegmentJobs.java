@@ -62,7 +62,8 @@ final class SegmentJobs {
     private int building;
     private boolean refreshing;
     private boolean inverts;
-    private boolean merges;
+    private boolean relieves;
+    private long mergeBytes;
     private boolean due;
     private boolean awaited;
     private boolean planning;
@@ -97,7 +98,8 @@ final class SegmentJobs {
 
     void assign(Duties duties) {
         inverts = duties.inverts();
-        merges = duties.merges();
+        mergeBytes = duties.mergeBytes();
+        relieves = duties.relieves();
         awaited = duties.hurries();
         refresh();
     }
@@ -172,8 +174,9 @@ final class SegmentJobs {
         planning = true;
         int most = idleMergeLanes.size();
         boolean shortOfMemory = around.fields().isShort();
-        boolean all = merges;
-        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory, all)), jobs -> {
+        long largest = mergeBytes;
+        boolean early = relieves;
+        replica.onApplyLane(() -> applier.whole(() -> dueMerges(most, shortOfMemory, largest, early)), jobs -> {
             planning = false;
             for (Due next : jobs) {
                 Worker lane = idleMergeLanes.pop();
@@ -186,18 +189,18 @@ final class SegmentJobs {
         });
     }
 
-    /** On the apply lane. Unless it is to do {@code all}, the copy does only what its memory cannot wait for. */
-    private List<Due> dueMerges(int most, boolean shortOfMemory, boolean all) throws IOException {
+    /** On the apply lane. A copy always does what its memory cannot wait for. */
+    private List<Due> dueMerges(int most, boolean shortOfMemory, long largest, boolean early) throws IOException {
         List<Due> jobs = new ArrayList<>();
         while (jobs.size() < most) {
             SegmentJob job = shortOfMemory ? store.nextCompaction() : null;
-            job = job == null && all ? store.nextMerge() : job;
-            boolean relieves = job == null && (all || store.isOverdueForRelief());
-            job = relieves ? store.nextRelief() : job;
+            job = job == null && largest > 0 ? store.nextMerge(largest) : job;
+            boolean inverting = job == null && (early || store.isOverdueForRelief());
+            job = inverting ? store.nextRelief() : job;
             if (job == null) {
                 break;
             }
-            jobs.add(new Due(job, relieves));
+            jobs.add(new Due(job, inverting));
         }
         return jobs;
     }

@@ -354,7 +354,9 @@ class FollowingTest {
         String old = without(leader()).getFirst();
         rig.nodes.get(old).kill();
         run(20);
-        Wires.Rule pieces = rig.world.wires().drop(message -> message.from().equals(old) && message.request() instanceof SegmentMessages.Read);
+        Wires.Rule pieces = rig.world
+                .wires()
+                .drop(message -> message.from().equals(old) && message.request() instanceof SegmentMessages.Read);
         var _ = rig.bucket.refuse(call -> call.node().equals(old) && call.verb() == SimBucket.Verb.GET);
         rig.restart(old, rig.disks.get(old));
         rig.awaitReady();
@@ -367,7 +369,9 @@ class FollowingTest {
     void transfersFromAFrozenLeaderDoNotHoldUpThoseFromTheNext() {
         start(2);
         String first = leader();
-        var _ = rig.world.wires().drop(message -> message.from().equals(first) && message.request() instanceof SegmentMessages.Read);
+        var _ = rig.world
+                .wires()
+                .drop(message -> message.from().equals(first) && message.request() instanceof SegmentMessages.Read);
         rig.world.runFor(Duration.ofMillis(700));
         rig.nodes.get(first).pause();
         rig.world.runFor(Duration.ofMillis(800));

@@ -321,7 +321,12 @@ public final class IndexStore {
 
     /** Null if none is due, or none is much smaller than those that are running. */
     public @Nullable SegmentJob nextMerge() throws IOException {
-        return merge(planner.dueMerge(options.changedBytes()));
+        return nextMerge(Long.MAX_VALUE);
+    }
+
+    /** The same, of those that write at most so many bytes. */
+    public @Nullable SegmentJob nextMerge(long mostBytes) throws IOException {
+        return merge(planner.dueMerge(mostBytes, options.changedBytes()));
     }
 
     /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */

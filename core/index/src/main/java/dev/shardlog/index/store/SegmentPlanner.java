@@ -89,10 +89,11 @@ final class SegmentPlanner {
     }
 
     /** Empty if no merge is due. */
-    List<TableSegment> dueMerge(long mostChangedBytes) {
+    List<TableSegment> dueMerge(long mostBytes, long mostChangedBytes) {
         long running = merges.values().stream().mapToLong(Merge::bytes).min().orElse(Long.MAX_VALUE);
-        List<TableSegment> chosen = rules.choose(shown.segments(), running / SMALLER);
-        return chosen.isEmpty() && !isMerging() ? rules.chooseToFold(shown.segments(), mostChangedBytes) : chosen;
+        List<TableSegment> chosen = rules.choose(shown.segments(), Math.min(mostBytes, running / SMALLER));
+        chosen = chosen.isEmpty() && !isMerging() ? rules.chooseToFold(shown.segments(), mostChangedBytes) : chosen;
+        return MergeRules.bytesOf(chosen) <= mostBytes ? chosen : List.of();
     }
 
     /** Empty if no merge would free the memory of any field. */

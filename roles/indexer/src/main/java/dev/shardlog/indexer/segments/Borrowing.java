@@ -44,7 +44,12 @@ public final class Borrowing {
      * @param keepsOld whether the folder has a checkpoint that must stay until the new one is whole
      */
     public Borrowing(
-            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages, boolean keepsOld) {
+            SegmentExchange node,
+            int partition,
+            CheckedFolder folder,
+            Worker lane,
+            Predicate<String> lineages,
+            boolean keepsOld) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
@@ -120,7 +125,10 @@ public final class Borrowing {
     /** Keeps those of the files that the loan has, and moves any that are only in memory to the disk. */
     private Done keepOnly(List<IndexFiles.Identity> held, Loan loan) throws IOException {
         Set<IndexFiles.Identity> wanted = Set.copyOf(loan.files());
-        List<String> names = held.stream().filter(wanted::contains).map(IndexFiles.Identity::name).toList();
+        List<String> names = held.stream()
+                .filter(wanted::contains)
+                .map(IndexFiles.Identity::name)
+                .toList();
         folder.sync(names);
         IndexFiles.keepOnly(folder, Set.copyOf(names));
         return Done.DONE;

@@ -14,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides where one copy's segments come from.
@@ -29,9 +32,14 @@ import org.jspecify.annotations.Nullable;
  * slow the machines are short of time, and more inverting would make that worse: the first leads, and the others are patient.
  */
 public final class Indexing {
+    private static final Logger LOG = LoggerFactory.getLogger(Indexing.class);
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration FIRST_REST = Duration.ofSeconds(4);
     private static final Duration LONGEST_REST = Duration.ofSeconds(64);
+
+    /** A new leader's merges grow from this. The last one may be back in seconds, and may have the same large merge under way. */
+    private static final long FIRST_MERGE_BYTES = 4 << 20;
+
     private static final int MOST_PARKED = 256;
 
     /** A store holds two buffers of pending text. A follower needs room for all of its leader's, beside what it has read ahead. */
@@ -99,6 +107,10 @@ public final class Indexing {
             leader = chosen;
             chosenAwakeNs = loop.awakeNs();
             node.counts.leaderChanges++;
+            LOG.info(
+                    "the segments of partition {} now come from {}",
+                    partition,
+                    chosen == null ? node.name : chosen.member.name());
             passOnDemand();
         }
         intake.follow(leader);
@@ -110,7 +122,9 @@ public final class Indexing {
 
     private Duties leading() {
         boolean awaited = !Positions.reach(copy.searchable(), demanded) && Positions.reach(copy.applied(), demanded);
-        return new Duties(true, awaited, true, peers.isEmpty() ? 2 : LEADERS_BUFFERS, copy.applied());
+        long seconds = Math.min(3600, TimeUnit.NANOSECONDS.toSeconds(loop.awakeNs() - chosenAwakeNs));
+        long mergeBytes = peers.isEmpty() ? Long.MAX_VALUE : (1 + seconds) * (1 + seconds) * FIRST_MERGE_BYTES;
+        return new Duties(true, awaited, true, mergeBytes, peers.isEmpty() ? 2 : LEADERS_BUFFERS, copy.applied());
     }
 
     private Duties following(Peer followed, Duration age) {
@@ -122,7 +136,7 @@ public final class Indexing {
         boolean late = (age.compareTo(patience) > 0 || loop.hasBeenAwake(roomyAwakeNs, patience))
                 && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());
         boolean tidies = loop.hasBeenAwake(Math.max(chosenAwakeNs, builtAwakeNs), TIDY_PERIOD);
-        return new Duties(late || tidies, false, intake.hasStrayed(), 2 - LEADERS_BUFFERS, intake.reach());
+        return new Duties(late || tidies, false, false, intake.mergeBytes(), 2 - LEADERS_BUFFERS, intake.reach());
     }
 
     /**
@@ -233,6 +247,7 @@ public final class Indexing {
         boolean late = leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
         if (late) {
             if (fitness == Fitness.FIT) {
+                LOG.info("another copy should lead partition {}: text has waited {} ms", partition, age.toMillis());
                 boolean relapse = !rest.isZero() && !loop.hasElapsed(slowNs, LONGEST_REST.multipliedBy(2));
                 rest = !relapse ? FIRST_REST : rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
             }

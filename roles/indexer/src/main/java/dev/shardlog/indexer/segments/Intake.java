@@ -9,6 +9,7 @@ import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     private static final long SMALL_BYTES = 32 << 20;
     private static final int SPARE_SEGMENTS = 32;
+
+    /** While a large merge is installed, its inputs are still here. */
+    private static final Duration LONGEST_BLOAT = Duration.ofSeconds(30);
+
     private static final int MOST_WAITING = 64;
     private static final int MOST_REMEMBERED = 4096;
 
@@ -70,6 +75,7 @@ final class Intake {
     private SegmentMessages.@Nullable Status status;
     private Map<String, Offer> offered = Map.of();
     private int installingFresh;
+    private long leanAwakeNs;
 
     Intake(SegmentExchange node, LocalCopy copy, Peers peers, Offers own, Runnable onArrival) {
         this.node = node;
@@ -77,11 +83,15 @@ final class Intake {
         this.peers = peers;
         this.own = own;
         this.onArrival = onArrival;
+        this.leanAwakeNs = node.loop.awakeNs();
     }
 
     /** Call whenever the leader, its status or this copy's positions may have changed. With no leader, all is given up. */
     void follow(@Nullable Peer peer) {
         SegmentMessages.Status latest = peer == null ? null : peer.status;
+        if (peer != leader) {
+            leanAwakeNs = node.loop.awakeNs();
+        }
         leader = peer;
         // A new leader's first status lists nothing, and what has come so far may well be on its list too.
         if (!Objects.equals(latest, status)
@@ -109,16 +119,24 @@ final class Intake {
                 .orElse(copy.applied());
     }
 
-    /** Whether this copy has far more segments than the leader, or far more bytes of them with nothing left to take. */
-    boolean hasStrayed() {
+    /**
+     * The largest merge that this copy needs of its own: small ones if it has far more segments than the leader, and any if it has
+     * long had twice the bytes with nothing left to take.
+     */
+    long mergeBytes() {
         LongSummaryStatistics leaders = offered.values().stream()
                 .filter(offer -> !offer.merged())
                 .mapToLong(Offer::bytes)
                 .summaryStatistics();
-        return own.sizes().size() > leaders.getCount() + SPARE_SEGMENTS
-                || (transfers.isEmpty()
-                        && waiting.isEmpty()
-                        && own.sizes().stream().mapToLong(Long::longValue).sum() > 2 * leaders.getSum() + SMALL_BYTES);
+        if (own.sizes().stream().mapToLong(Long::longValue).sum() <= 2 * leaders.getSum() + SMALL_BYTES
+                || transfers.values().stream().anyMatch(begun -> begun.turn() == Turn.LARGE)) {
+            leanAwakeNs = node.loop.awakeNs();
+        }
+        if (node.loop.hasBeenAwake(leanAwakeNs, LONGEST_BLOAT)) {
+            return Long.MAX_VALUE;
+        }
+        long extra = own.sizes().size() - leaders.getCount() - SPARE_SEGMENTS;
+        return Math.max(0, extra) * SMALL_BYTES;
     }
 
     private void startTransfers() {
@@ -136,7 +154,10 @@ final class Intake {
             if (leader != null
                     && !transfers.containsKey(offer.id())
                     && waiting.size() < MOST_WAITING
-                    && transfers.values().stream().filter(new Begun(turn, leader)::equals).count() < turn.atOnce) {
+                    && transfers.values().stream()
+                                    .filter(new Begun(turn, leader)::equals)
+                                    .count()
+                            < turn.atOnce) {
                 transfer(offer, turn);
             }
         }
