@@ -59,7 +59,9 @@ final class Cleaner {
         repeat(this::deleteGarbage);
         repeat(this::sweepIfDue);
         repeat(this::recordSpans);
-        loop.schedule(PAUSE, this::compact);
+        for (int round = 0; round < Compactor.ROUNDS_AT_ONCE; round++) {
+            loop.schedule(PAUSE, this::compact);
+        }
         repeat(packs::round);
     }
 

@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -32,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * no record: after a crash the runs that are still in the catalog are packed again, which wastes only space.
  */
 final class Compactor {
+    static final int ROUNDS_AT_ONCE = 2;
+
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final int MAX_PACKS_PER_ROUND = 32;
 
@@ -49,13 +53,16 @@ final class Compactor {
     /** The copies that could not be read lately. Packs use another copy, or leave the run where it is. */
     private final Map<Extent, Long> failedAtNs = new HashMap<>();
 
+    /** The shards that a round is packing. Rounds overlap, so that one reads while another stores. */
+    private final Set<Integer> busy = new HashSet<>();
+
     private int nextShard;
 
     Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher) {
         this.context = context;
         this.loop = context.loop();
-        this.reads = context.lane(32);
-        this.puts = new VerifiedPuts(loop, context.lane(16), context.copier());
+        this.reads = context.lane(64);
+        this.puts = new VerifiedPuts(loop, context.lane(2 * MAX_PACKS_PER_ROUND), context.copier());
         this.sweeper = sweeper;
         this.packs = new PackFinder(reads);
         this.fetcher = fetcher;
@@ -70,11 +77,15 @@ final class Compactor {
         if (drafts.isEmpty()) {
             return completedFuture(0);
         }
+        List<Integer> shards = drafts.stream()
+                .map(draft -> draft.sources().getFirst().segment().shard())
+                .toList();
+        busy.addAll(shards);
         long small = drafts.stream()
                 .filter(draft -> draft.bytes() < context.tuning().hurryBytes())
                 .count();
-        Duration pace =
-                Duration.ofNanos(context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_SMALL_PACK * small);
+        Duration pace = Duration.ofNanos(
+                context.tuning().flushGapNs(context.liveServices()) * FLUSHES_PER_SMALL_PACK * ROUNDS_AT_ONCE * small);
         long nonce = loop.random().nextLong();
         return context.copier()
                 .run(() -> {
@@ -87,6 +98,7 @@ final class Compactor {
                         .filter(PackDraft::isComplete)
                         .map(draft -> store(catalog, draft))
                         .toList()))
+                .whenComplete((stored, error) -> shards.forEach(busy::remove))
                 .thenCombine(loop.sleep(pace), (stored, paced) -> Collections.frequency(stored, true));
     }
 
@@ -115,7 +127,8 @@ final class Compactor {
     private List<PackDraft> plan(ObjectIndex catalog) {
         NavigableSet<Integer> due = new TreeSet<>();
         catalog.endedAtNs().forEach((segment, sinceNs) -> {
-            if (loop.hasElapsed(sinceNs, context.tuning().packAfter())) {
+            if (!busy.contains(segment.shard())
+                    && loop.hasElapsed(sinceNs, context.tuning().packAfter())) {
                 due.add(segment.shard());
             }
         });

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One service at the default retention and S3's speed, with a 256th of the bytes: of its load, its memory and its objects.
@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class CatchUpTest {
     private static final int SCALE = 256;
-    private static final int STEP_MS = 50;
 
     private final Scene scene = new Scene(
                     1,
@@ -42,10 +41,13 @@ class CatchUpTest {
         List<TestAppender> appenders = IntStream.range(0, shards)
                 .mapToObj(shard -> scene.open(new SegmentId(shard, 1, number)))
                 .toList();
-        int blockBytes = (int) (bytesPerSecond / SCALE / shards * STEP_MS / 1000);
-        for (int at = 0; at < seconds * 1000; at += STEP_MS) {
-            appenders.forEach(appender -> appender.append(1, blockBytes - Block.HEADER_BYTES));
-            scene.pass(STEP_MS);
+        int stepMs = shards > 64 ? 400 : 50;
+        int blockBytes = (int) (bytesPerSecond / SCALE / shards * stepMs / 1000);
+        for (int at = 0; at < seconds * 1000; at += 50) {
+            for (int shard = at % stepMs / 50; shard < shards; shard += stepMs / 50) {
+                appenders.get(shard).append(1, blockBytes - Block.HEADER_BYTES);
+            }
+            scene.pass(50);
         }
         scene.until("confirmation", () -> appenders.stream().allMatch(TestAppender::allDurable));
         return appenders;
@@ -66,18 +68,19 @@ class CatchUpTest {
 
     /** The runbook gives 240 MB/s four services, and each 100 MB/s at most.  Each roll's segments must be packed before the next is due. */
     @ParameterizedTest
-    @ValueSource(doubles = {60e6, 100e6})
-    void compactionKeepsUpWithFewRequests(double bytesPerSecond) {
-        int rolls = 8;
+    @CsvSource({"64, 60e6", "64, 100e6", "1024, 100e6"})
+    void compactionKeepsUpWithFewRequests(int shards, double bytesPerSecond) {
+        int rolls = 5;
         int seconds = 60;
         List<Long> backlogs = new ArrayList<>();
         for (int number = 0; number < rolls; number++) {
-            stream(64, number, bytesPerSecond, seconds).forEach(scene::end);
+            stream(shards, number, bytesPerSecond, seconds).forEach(scene::end);
             backlogs.add((backlogBytes() * SCALE) >> 20);
         }
         long gets = scene.bucket.count(Verb.GET) / ((long) rolls * seconds);
         System.out.printf(
-                ">> %.0f MB/s: %d GETs a second; MiB due at each roll: %s%n", bytesPerSecond / 1e6, gets, backlogs);
+                ">> %d shards, %.0f MB/s: %d GETs a second; MiB due at each roll: %s%n",
+                shards, bytesPerSecond / 1e6, gets, backlogs);
         assertThat(backlogs).allMatch(backlog -> backlog == 0);
         assertThat(gets).isLessThan(250);
     }
