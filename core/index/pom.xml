@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>shardlog-index</artifactId>
-  <description>A partition's Lucene index, and searches on it.</description>
+  <description>A partition's store, and searches on it.</description>
 
   <dependencies>
     <dependency>

@@ -36,6 +36,14 @@ class StoredFormatTest {
     @Test
     void aLocalFolderStillOpensWithoutTheStore() throws IOException {
         Rig rig = withFixture();
+        MemoryFolders disk = filesOfSnapshot(rig);
+        rig.bucket.objects().clear();
+        rig.restart("indexer-1", disk);
+        rig.awaitReady();
+        assertHoldsTheWrites(rig);
+    }
+
+    static MemoryFolders filesOfSnapshot(Rig rig) throws IOException {
         Map<String, byte[]> objects = rig.bucket.objects();
         String manifest = Snapshot.of(rig.state, rig.state.layout().partitions().getFirst())
                 .manifest();
@@ -48,13 +56,10 @@ class StoredFormatTest {
                 }
             }
         }
-        objects.clear();
-        rig.restart("indexer-1", disk);
-        rig.awaitReady();
-        assertHoldsTheWrites(rig);
+        return disk;
     }
 
-    private static Rig withFixture() throws IOException {
+    static Rig withFixture() throws IOException {
         Fixture fixture;
         try (InputStream in = StoredFormatTest.class.getResourceAsStream("/snapshot-format-1.cbor")) {
             fixture = Wire.decode(in.readAllBytes(), Fixture.class);

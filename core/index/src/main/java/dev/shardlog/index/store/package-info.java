@@ -1,12 +1,12 @@
 /**
- * One partition's Lucene index. Start at {@code IndexStore}, which takes a {@code RefreshBatch} on each refresh and gives out
- * views.
+ * One copy of a partition. Start at {@code IndexStore}.
  *
- * <p>{@code Schema} says how documents lie in it, and {@code Notes} what a shard remembers beside them. A
- * {@code DocumentWalker} reads a document against its mapping, and a {@code JsonObject} changes one without touching
- * its other bytes.
+ * <p>The {@code DocumentTable} has every document as the log has made it: among the {@code PendingDocuments} if its text is new,
+ * and otherwise among the {@code ShownDocuments}, in a {@code StoredSegment} and perhaps with one of its {@code ChangedRows}.
+ * Documents change places only by {@code DocumentTable.offer}.
  *
- * <p>The {@code Drafter} turns a batch's documents into a segment. A {@code Lookup} finds one by its key, and skips the
- * segments that a {@code KeyFilter} rules out.
+ * <p>The {@code SegmentPlanner} hands out jobs, by the {@code MergeRules}, which the {@code SegmentBuilder} runs on other
+ * threads. {@code Schema} says how documents lie in Lucene. {@code Checkpoints} saves and restores the table, and
+ * {@code OldIndex} reads what earlier releases stored.
  */
 package dev.shardlog.index.store;
