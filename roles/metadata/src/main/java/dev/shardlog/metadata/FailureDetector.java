@@ -128,11 +128,20 @@ final class FailureDetector {
             return timings.patientSilence().toNanos();
         }
         // Writes wait for as long as a writer is silent. Those who call the other roles go elsewhere without a verdict.
-        boolean urgent = member.role() == Role.WRITER;
+        // But a takeover needs one on the service that held the shard, which a lost zone takes along with the writer.
+        boolean urgent =
+                member.role() == Role.WRITER || (member.role() == Role.OBJECT_LOG && hasLostWriter(member.zone()));
         return Math.clamp(
                 UNUSUAL * watch.longestGapNs(),
                 (urgent ? timings.steadySilence() : timings.nodeSilence()).toNanos(),
                 timings.nodeSilence().toNanos());
+    }
+
+    private boolean hasLostWriter(String zone) {
+        List<Member> writers = feed.state().members(Role.WRITER).stream()
+                .filter(writer -> writer.zone().equals(zone))
+                .toList();
+        return !writers.isEmpty() && writers.stream().noneMatch(Member::up);
     }
 
     /** Whether so many nodes are quiet that load is the likely cause. One whole zone is more likely lost, and is left out. */
