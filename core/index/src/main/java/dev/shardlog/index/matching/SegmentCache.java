@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
@@ -16,16 +18,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what one indexer keeps of its segments in a form that is quick to search: postings, columns and the like, and never
  * an answer. An entry goes with its segment, or when room is needed and it has not been used for a whole turn. Any thread
- * may call, and a hit takes no lock.
+ * may call. A search misses dozens of times on new segments, so misses share no lock either.
  */
 public final class SegmentCache {
     /** What an entry takes besides its arrays. */
     private static final int ENTRY_BYTES = 320;
 
+    /** It may be over its bound by one part in this many, while a thread is evicting. */
+    private static final int SLACK = 16;
+
     private final long mostBytes;
     private final Map<IndexReader.CacheKey, Map<Object, Entry>> bySegment = new ConcurrentHashMap<>();
-    private final SequencedSet<Entry> turns = new LinkedHashSet<>();
-    private long bytes;
+    private final AtomicLong bytes = new AtomicLong();
+
+    /** Guards the two iterators, which say how far eviction has come. */
+    private final ReentrantLock evicting = new ReentrantLock();
+
+    private Iterator<Map<Object, Entry>> nextSegments = Collections.emptyIterator();
+    private Iterator<Entry> nextEntries = Collections.emptyIterator();
 
     /** Threads that miss it together load it once. */
     static final class Entry {
@@ -45,8 +55,8 @@ public final class SegmentCache {
         this.mostBytes = mostBytes;
     }
 
-    public synchronized long bytes() {
-        return bytes;
+    long bytes() {
+        return bytes.get();
     }
 
     Map<Object, Entry> entriesOf(LeafReader segment) {
@@ -84,26 +94,41 @@ public final class SegmentCache {
         synchronized (entry) {
             if (entry.value == null) {
                 T loaded = loader.get();
+                entry.bytes = ENTRY_BYTES + size.applyAsLong(loaded);
+                bytes.addAndGet(entry.bytes);
+                entry.used = true;
                 entry.value = loaded;
-                keep(entry, ENTRY_BYTES + size.applyAsLong(loaded));
             }
-            return (T) requireNonNull(entry.value);
         }
+        makeRoom();
+        return (T) requireNonNull(entry.value);
     }
 
-    private synchronized void keep(Entry entry, long size) {
-        entry.bytes = size;
-        bytes += size;
-        turns.add(entry);
-        // Searches mark entries as it goes, so only one turn is sure to end.
-        for (int spared = turns.size(); bytes > mostBytes; ) {
-            Entry oldest = turns.getFirst();
-            if (oldest.used && spared-- > 0) {
-                oldest.used = false;
-                turns.addLast(oldest);
-            } else {
-                drop(oldest);
+    /** One thread evicts, and the others go on unless it has fallen far behind. */
+    private void makeRoom() {
+        if (bytes.get() > mostBytes + mostBytes / SLACK) {
+            evicting.lock();
+        } else if (bytes.get() <= mostBytes || !evicting.tryLock()) {
+            return;
+        }
+        try {
+            // Searches mark entries as it goes, so after two turns it spares none.
+            for (int turns = 0; bytes.get() > mostBytes && turns <= 3; ) {
+                if (nextEntries.hasNext()) {
+                    Entry entry = nextEntries.next();
+                    if (!entry.used || turns > 2) {
+                        drop(entry);
+                    }
+                    entry.used = false;
+                } else if (nextSegments.hasNext()) {
+                    nextEntries = nextSegments.next().values().iterator();
+                } else {
+                    nextSegments = bySegment.values().iterator();
+                    turns++;
+                }
             }
+        } finally {
+            evicting.unlock();
         }
     }
 
@@ -111,13 +136,14 @@ public final class SegmentCache {
         Map<Object, Entry> entries = bySegment.remove(segment);
         if (entries != null) {
             entries.values().forEach(this::drop);
+            // An iterator may still lead to it.
+            entries.clear();
         }
     }
 
-    private synchronized void drop(Entry entry) {
-        if (turns.remove(entry)) {
-            bytes -= entry.bytes;
-            entry.siblings.remove(entry.key, entry);
+    private void drop(Entry entry) {
+        if (entry.value != null && entry.siblings.remove(entry.key, entry)) {
+            bytes.addAndGet(-entry.bytes);
         }
     }
 }
