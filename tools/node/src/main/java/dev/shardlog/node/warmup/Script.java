@@ -32,6 +32,9 @@ final class Script {
             // A search skips once it has counted enough, and this catalog is too small for the usual limit.
             () -> search((draw(2) == 0 ? match() : filter()) + ",'track_total_hits':false"),
             () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},'p':{'stats':{'field':'price'}}}"),
+            () -> search(match() + ",'aggs':{'c':{'terms':{'field':'category'}},"
+                    + "'p':{'histogram':{'field':'price','interval':10}}}"),
+            () -> search(filter() + ",'sort':[{'price':'asc'}]"),
             () -> search("'query':{'match_phrase':{'about':'" + words(2) + "'}}"),
             () -> search("'query':{'match':{'title':{'query':'" + words(1) + "','fuzziness':1}}}"),
             () -> search("'query':{'range':{'stock':{'gte':" + draw(100) + "}}}"));
