@@ -15,7 +15,7 @@ public final class Dictionaries {
     private static final int CHECKED_TEXTS = 200;
     private static final double DRIFT = 1.15;
 
-    /** The texts of a segment to be. */
+    /** The {@linkplain SourceWriter#sampleOf samples} of a segment to be. */
     public interface Texts {
         byte[] get(int index) throws IOException;
     }

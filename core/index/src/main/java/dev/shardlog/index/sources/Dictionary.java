@@ -83,21 +83,21 @@ public final class Dictionary {
         }
     }
 
-    byte[] decompress(byte[] packed, int from, int textBytes) throws IOException {
-        byte[] text = new byte[textBytes];
-        if (textBytes == 0) {
-            return text;
+    byte[] decompress(byte[] packed, int from, int to, int length) throws IOException {
+        byte[] plain = new byte[length];
+        if (length == 0) {
+            return plain;
         }
         ZstdDecompressCtx decompressor =
                 forReading == null ? WITHOUT.get() : WITH.get().loadDict(forReading);
         try {
-            if (decompressor.decompressByteArray(text, 0, textBytes, packed, from, packed.length - from) != textBytes) {
-                throw new IOException("a text is shorter than its row says");
+            if (decompressor.decompressByteArray(plain, 0, length, packed, from, to - from) != length) {
+                throw new IOException("a record is shorter than it says");
             }
         } catch (ZstdException damaged) {
             throw new IOException(
-                    "a text cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
+                    "a record cannot be decompressed: " + Zstd.getErrorName(damaged.getErrorCode()), damaged);
         }
-        return text;
+        return plain;
     }
 }

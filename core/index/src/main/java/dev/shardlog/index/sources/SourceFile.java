@@ -1,5 +1,6 @@
 package dev.shardlog.index.sources;
 
+import dev.shardlog.runtime.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ import org.apache.lucene.store.RandomAccessInput;
  * <pre>
  * | header | records | places | keys | summary | where the summary starts: 8 | footer |
  *
- * record    | row | dictionary's number: 1 | compressed text |
- * places    for each record, and for the end of the last: | its start: 5 | its row's length: 3 |
+ * record    | dictionary's number: 1 | the row's length if it is compressed, or 0: 3 | row | compressed text |
+ * places    for each record, and for the end of the last: | its start: 5 | its length without the text: 3 |
  * keys      a hash table with linear probing, 4 bytes a slot: | bits of the key's hash | document's number + 1 |
  * summary   the segment's id, counts, the positions, and the dictionaries
  * </pre>
@@ -32,10 +33,11 @@ public final class SourceFile implements Closeable {
     static final String FORMAT = "shardlog sources";
     static final int VERSION = 1;
     static final int ROW_BITS = 24;
+    static final int HEADER_BYTES = 4;
 
     private final IndexInput in;
     private final int documents;
-    private final long textBytes;
+    private final long plainBytes;
     private final long placesAt;
     private final long keysAt;
     private final int slots;
@@ -53,7 +55,7 @@ public final class SourceFile implements Closeable {
             throw new CorruptIndexException("it is another segment's", in);
         }
         this.documents = in.readVInt();
-        this.textBytes = in.readVLong();
+        this.plainBytes = in.readVLong();
         this.placesAt = in.readVLong();
         this.keysAt = placesAt + (documents + 1L) * Long.BYTES;
         this.slots = slotsFor(documents);
@@ -84,9 +86,9 @@ public final class SourceFile implements Closeable {
         return documents;
     }
 
-    /** Before compression. */
-    public long textBytes() {
-        return textBytes;
+    /** Of its rows and texts, before compression. */
+    public long plainBytes() {
+        return plainBytes;
     }
 
     /** By shard. Each row reflects every write to its document below these. */
@@ -101,22 +103,31 @@ public final class SourceFile implements Closeable {
     /** A record as it is stored. */
     public static final class Entry {
         final byte[] bytes;
-        final int rowBytes;
+        final int textAt;
         final Dictionary dictionary;
 
-        private Entry(byte[] bytes, int rowBytes, Dictionary dictionary) {
+        private Entry(byte[] bytes, int textAt, Dictionary dictionary) {
             this.bytes = bytes;
-            this.rowBytes = rowBytes;
+            this.textAt = textAt;
             this.dictionary = dictionary;
         }
 
-        public Row row() {
-            return new Row(Arrays.copyOf(bytes, rowBytes));
+        public Row row() throws IOException {
+            int length = lengthOf(Bytes.getInt(bytes, 0));
+            return new Row(
+                    length == 0
+                            ? Arrays.copyOfRange(bytes, HEADER_BYTES, textAt)
+                            : dictionary.decompress(bytes, HEADER_BYTES, textAt, length));
         }
 
-        public byte[] text() throws IOException {
-            return dictionary.decompress(bytes, rowBytes + 1, new Row(bytes).textBytes());
+        /** @param row any that the document has had with this text */
+        public byte[] text(Row row) throws IOException {
+            return dictionary.decompress(bytes, textAt, bytes.length, row.textBytes());
         }
+    }
+
+    private static int lengthOf(long bits) {
+        return (int) bits & ((1 << ROW_BITS) - 1);
     }
 
     /** Tells whether a document that may have a key does. */
@@ -148,28 +159,22 @@ public final class SourceFile implements Closeable {
 
         public Row row(int doc) throws IOException {
             long place = placeOf(doc);
-            return new Row(read(place >>> ROW_BITS, rowBytes(place)));
+            return read(place, lengthOf(place)).row();
         }
 
         public Entry entry(int doc) throws IOException {
             long place = placeOf(doc);
-            long start = place >>> ROW_BITS;
-            byte[] bytes = read(start, (int) ((placeOf(doc + 1) >>> ROW_BITS) - start));
-            return new Entry(bytes, rowBytes(place), dictionaries.get(bytes[rowBytes(place)]));
+            return read(place, (int) ((placeOf(doc + 1) >>> ROW_BITS) - (place >>> ROW_BITS)));
         }
 
         private long placeOf(int doc) throws IOException {
             return file.readLong(placesAt + (long) doc * Long.BYTES);
         }
 
-        private static int rowBytes(long place) {
-            return (int) place & ((1 << ROW_BITS) - 1);
-        }
-
-        private byte[] read(long start, int length) throws IOException {
+        private Entry read(long place, int length) throws IOException {
             byte[] bytes = new byte[length];
-            file.readBytes(start, bytes, 0, length);
-            return bytes;
+            file.readBytes(place >>> ROW_BITS, bytes, 0, length);
+            return new Entry(bytes, lengthOf(place), dictionaries.get(Bytes.getInt(bytes, 0) >>> ROW_BITS));
         }
     }
 

@@ -2,10 +2,12 @@ package dev.shardlog.index.sources;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Invariants;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,40 +20,62 @@ public final class SourceWriter implements Closeable {
     private static final int MOST_DICTIONARIES = 8;
 
     private final IndexOutput out;
-    private final ZstdCompressCtx compressor;
+    private final List<ZstdCompressCtx> compressors = new ArrayList<>();
     private final long[] places;
     private final int[] keys;
     private final List<Dictionary> dictionaries = new ArrayList<>();
     private final IdentityHashMap<Dictionary, Integer> numbers = new IdentityHashMap<>();
+    private final byte[] header = new byte[SourceFile.HEADER_BYTES];
     private byte[] packed = new byte[0];
     private int added;
-    private long textBytes;
+    private long plainBytes;
 
     /** Takes over the output. */
     public SourceWriter(IndexOutput out, int documents, Dictionary dictionary) {
         Invariants.require(documents <= SourceFile.MOST_DOCUMENTS, "a segment's documents fit its table of keys");
         this.out = out;
-        this.compressor = dictionary.newCompressor();
         this.places = new long[documents + 1];
         this.keys = new int[SourceFile.slotsFor(documents)];
         dictionaries.add(dictionary);
+        compressors.add(dictionary.newCompressor());
     }
 
     public void add(Row row, byte[] text) throws IOException {
-        packed = ArrayUtil.growNoCopy(packed, (int) Zstd.compressBound(text.length));
-        int length =
-                text.length == 0 ? 0 : compressor.compressByteArray(packed, 0, packed.length, text, 0, text.length);
-        append(row, 0, packed, 0, length);
+        begin(row, 0);
+        int length = text.length == 0 ? 0 : pack(text, 0);
+        out.writeBytes(packed, length);
     }
 
     /** Copies the text as it is, unless it had no dictionary, or this file has too many. */
     public void copy(Row row, SourceFile.Entry entry) throws IOException {
         int number = numbers.computeIfAbsent(entry.dictionary, this::adopt);
         if (number < 0) {
-            add(row, entry.text());
+            add(row, entry.text(row));
         } else {
-            append(row, number, entry.bytes, entry.rowBytes + 1, entry.bytes.length - entry.rowBytes - 1);
+            begin(row, number);
+            out.writeBytes(entry.bytes, entry.textAt, entry.bytes.length - entry.textAt);
         }
+    }
+
+    /** Returns how much of {@link #packed} it fills. */
+    private int pack(byte[] plain, int dictionary) {
+        packed = ArrayUtil.growNoCopy(packed, (int) Zstd.compressBound(plain.length));
+        return compressors.get(dictionary).compressByteArray(packed, 0, packed.length, plain, 0, plain.length);
+    }
+
+    /** Rows are read far more often than texts, so one is compressed only if it is much of its document. */
+    private static boolean isWorthPacking(Row row) {
+        return row.bytes().length > row.textBytes() / 2;
+    }
+
+    /** What a dictionary should learn of a document. */
+    public static byte[] sampleOf(Row row, byte[] text) {
+        if (!isWorthPacking(row)) {
+            return text;
+        }
+        byte[] both = Arrays.copyOf(row.bytes(), row.bytes().length + text.length);
+        System.arraycopy(text, 0, both, row.bytes().length, text.length);
+        return both;
     }
 
     private int adopt(Dictionary dictionary) {
@@ -64,10 +88,12 @@ public final class SourceWriter implements Closeable {
             return -1;
         }
         dictionaries.add(dictionary);
+        compressors.add(dictionary.newCompressor());
         return dictionaries.size() - 1;
     }
 
-    private void append(Row row, int dictionary, byte[] text, int from, int length) throws IOException {
+    /** Writes a record up to its text. */
+    private void begin(Row row, int dictionary) throws IOException {
         if (added == 0) {
             CodecUtil.writeHeader(out, SourceFile.FORMAT, SourceFile.VERSION);
         }
@@ -76,12 +102,14 @@ public final class SourceWriter implements Closeable {
         while (keys[slot] != 0) {
             slot = slot + 1 == keys.length ? 0 : slot + 1;
         }
-        places[added++] = (out.getFilePointer() << SourceFile.ROW_BITS) | row.bytes().length;
+        boolean packs = isWorthPacking(row);
+        int length = packs ? pack(row.bytes(), dictionary) : row.bytes().length;
+        places[added++] = (out.getFilePointer() << SourceFile.ROW_BITS) | (header.length + length);
         keys[slot] = ((int) hash & ~SourceFile.numberMaskFor(places.length - 1)) | added;
-        textBytes += row.textBytes();
-        out.writeBytes(row.bytes(), row.bytes().length);
-        out.writeByte((byte) dictionary);
-        out.writeBytes(text, from, length);
+        plainBytes += (long) row.bytes().length + row.textBytes();
+        Bytes.putInt(header, 0, (dictionary << SourceFile.ROW_BITS) | (packs ? row.bytes().length : 0));
+        out.writeBytes(header, header.length);
+        out.writeBytes(packs ? packed : row.bytes(), length);
     }
 
     public void finish(String id, Map<Integer, Long> positions) throws IOException {
@@ -97,7 +125,7 @@ public final class SourceWriter implements Closeable {
         long summaryAt = out.getFilePointer();
         out.writeString(id);
         out.writeVInt(added);
-        out.writeVLong(textBytes);
+        out.writeVLong(plainBytes);
         out.writeVLong(placesAt);
         out.writeVInt(positions.size());
         for (Map.Entry<Integer, Long> position : positions.entrySet()) {
@@ -115,7 +143,7 @@ public final class SourceWriter implements Closeable {
 
     @Override
     public void close() throws IOException {
-        compressor.close();
+        compressors.forEach(ZstdCompressCtx::close);
         out.close();
     }
 }

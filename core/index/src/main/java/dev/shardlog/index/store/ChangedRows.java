@@ -31,7 +31,7 @@ final class ChangedRows {
         }
 
         /** @param built the document as its segment has it */
-        Row rowOf(int doc, SourceFile.Entry built) {
+        Row rowOf(int doc, SourceFile.Entry built) throws IOException {
             Row row = get(doc);
             return row != null ? row : built.row();
         }

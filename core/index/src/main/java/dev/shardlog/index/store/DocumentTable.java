@@ -54,7 +54,7 @@ final class DocumentTable implements Documents {
             return row.with(
                     place == null
                             ? requireNonNull(pending).text
-                            : place.segment().reader.entry(place.doc()).text());
+                            : place.segment().reader.entry(place.doc()).text(row));
         }
     }
 

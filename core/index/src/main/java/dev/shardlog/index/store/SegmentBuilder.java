@@ -47,9 +47,14 @@ final class SegmentBuilder {
     }
 
     StoredSegment invert(String id, List<Input> inputs, Map<Integer, Long> positions) throws IOException {
-        long bytes = inputs.stream().mapToLong(input -> input.text().length).sum();
+        long bytes = inputs.stream()
+                .mapToLong(input -> (long) input.row().bytes().length + input.text().length)
+                .sum();
         Dictionary dictionary = dictionaries.choose(
-                inputs.size(), bytes, index -> inputs.get(index).text());
+                inputs.size(),
+                bytes,
+                index -> SourceWriter.sampleOf(
+                        inputs.get(index).row(), inputs.get(index).text()));
         return write(id, inputs.size(), dictionary, positions, (index, sources) -> {
             try (Inverter inverter = new Inverter()) {
                 for (Input input : inputs) {
@@ -93,14 +98,16 @@ final class SegmentBuilder {
                 parts.stream().map(part -> part.segment().sources()).toList();
         return dictionaries.choose(
                 all.stream().mapToInt(SourceFile::documents).sum(),
-                all.stream().mapToLong(SourceFile::textBytes).sum(),
+                all.stream().mapToLong(SourceFile::plainBytes).sum(),
                 index -> {
                     int part = 0;
                     int doc = index;
                     for (; doc >= all.get(part).documents(); part++) {
                         doc -= all.get(part).documents();
                     }
-                    return all.get(part).newReader().entry(doc).text();
+                    SourceFile.Entry entry = all.get(part).newReader().entry(doc);
+                    Row row = entry.row();
+                    return SourceWriter.sampleOf(row, entry.text(row));
                 });
     }
 

@@ -173,7 +173,7 @@ final class SegmentPlanner {
             List<SegmentBuilder.Input> inputs = new ArrayList<>();
             for (Changed each : chosen) {
                 inputs.add(new SegmentBuilder.Input(
-                        each.row(), reader.entry(each.doc()).text(), each.mapping()));
+                        each.row(), reader.entry(each.doc()).text(each.row()), each.mapping()));
             }
             return inputs;
         } finally {

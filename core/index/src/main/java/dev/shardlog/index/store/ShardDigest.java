@@ -61,7 +61,7 @@ public final class ShardDigest {
                 SourceFile.Entry entry = reader.entry(doc);
                 Row row = part.changed().rowOf(doc, entry);
                 if (!pending.contains(row.key())) {
-                    add(row, entry.text());
+                    add(row, entry.text(row));
                 }
             }
         }

@@ -57,7 +57,8 @@ public final class StoredSegment {
         @Override
         public Document read(int doc) throws IOException {
             SourceFile.Entry entry = sources.newReader().entry(doc);
-            return changed.rowOf(doc, entry).with(entry.text());
+            Row row = changed.rowOf(doc, entry);
+            return row.with(entry.text(row));
         }
 
         @Override

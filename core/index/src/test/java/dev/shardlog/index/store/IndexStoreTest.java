@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class IndexStoreTest {
@@ -94,6 +96,28 @@ class IndexStoreTest {
         IndexStore.Pin pin = copy.checkpoint();
         assertThat(pin.documents()).isEqualTo(200);
         assertThat(pin.files()).noneMatch(file -> file.name().startsWith("changes"));
+    }
+
+    @Test
+    void documentsWithoutTextAreCompressedTooAndSurviveAMerge() throws Exception {
+        Copy copy = copy(1 << 30);
+        for (int n = 0; n < 8_000; n++) {
+            String sizes = IntStream.range(0, 20)
+                    .mapToObj(size -> "\"in_stock_in_size_" + size + "\":" + random.nextBoolean())
+                    .collect(Collectors.joining(",", "{", "}"));
+            write(copy, Write.upsert("shop", "id-" + n, sizes));
+            if (n % 1000 == 999) {
+                copy.settle();
+            }
+        }
+        long sourceBytes = 0;
+        for (History.Life life : history.lives.values()) {
+            byte[] source = life.before(Long.MAX_VALUE).source();
+            assertThat(copy.store.documents().find("shop", life.id()).source()).isEqualTo(source);
+            sourceBytes += source.length;
+        }
+        assertThat(copy.store.segmentSizes()).hasSize(1);
+        assertThat(copy.store.tally().bytes()).isLessThan(sourceBytes / 3);
     }
 
     /** Release 0.2.0 applied a name that starts with the byte 0xFF, if its parser had met the rest of the name before. */
