@@ -85,7 +85,7 @@ final class UploadIntake implements Uploader.Listener {
     CompletableFuture<Progress> append(UploadBlocks request, Consumer<Progress> earlyParts) {
         request.closed().forEach(this::seal);
 
-        if (uploader.freeBytes() <= 0 || waitingBlocks >= MAX_WAITING_BLOCKS) {
+        if (uploader.freeBytes() <= -marginBytes || waitingBlocks >= MAX_WAITING_BLOCKS) {
             throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too much waiting for the store");
         }
         List<Block> blocks = Block.split(request.blocks());
@@ -179,12 +179,11 @@ final class UploadIntake implements Uploader.Listener {
     }
 
     /**
-     * What a sender has here, and its share of what is free. A refusal wastes the messages behind it too, so some room
-     * is kept for those on their way.
+     * What a sender has here, and its share of what is free. A refusal wastes the messages behind it too, so those
+     * that are on their way may overfill the queue by a margin.
      */
     private long windowBytesOf(long sender) {
-        return waitingBytes.getOrDefault(sender, 0L)
-                + (uploader.freeBytes() - marginBytes) / Math.max(1, waitingBytes.size());
+        return waitingBytes.getOrDefault(sender, 0L) + uploader.freeBytes() / Math.max(1, waitingBytes.size());
     }
 
     private boolean isCrowded(UploadingSegment segment) {

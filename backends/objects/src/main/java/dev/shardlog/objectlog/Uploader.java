@@ -81,7 +81,7 @@ final class Uploader {
         this.hedging = new Hedging(tuning, nextFlushNs);
     }
 
-    /** What its queue can still take. Nothing or less if it is full. */
+    /** What its queue can still take. Less than nothing if it is overfull. */
     long freeBytes() {
         return tuning.shareBytes() - unconfirmedBytes;
     }
