@@ -19,6 +19,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * One node's base URL, and whether it answers.
@@ -34,6 +36,9 @@ final class Endpoint {
 
     private static final Duration READ_WATCH_PERIOD = Duration.ofMillis(30);
     private static final long LEAST_LATE_PROBE_NS = Duration.ofMillis(55).toNanos();
+
+    /** The reads that it has not answered yet. */
+    final AtomicInteger reads = new AtomicInteger();
 
     private final HttpClient http;
     private final String base;
@@ -65,21 +70,21 @@ final class Endpoint {
         return !suspects && !isStalled();
     }
 
-    /** Runs {@code stalled} if the node stops answering anything while this answer is awaited. */
-    void watchRead(CompletableFuture<?> answer, Runnable stalled) {
+    /** Runs {@code stalled} if, while this answer is awaited, the node stops answering anything or it is {@code tooSlow}. */
+    void watchRead(CompletableFuture<?> answer, BooleanSupplier tooSlow, Runnable stalled) {
         CompletableFuture.delayedExecutor(READ_WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
                 .execute(() -> {
                     if (answer.isDone()) {
                         return;
                     }
-                    if (isStalled()) {
+                    if (isStalled() || tooSlow.getAsBoolean()) {
                         stalled.run();
                         return;
                     }
                     if (System.nanoTime() - heardNs > READ_WATCH_PERIOD.toNanos()) {
                         probe(lateProbeNs);
                     }
-                    watchRead(answer, stalled);
+                    watchRead(answer, tooSlow, stalled);
                 });
     }
 

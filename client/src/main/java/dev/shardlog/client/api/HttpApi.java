@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -33,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>Requests are spread over the nodes that answer. One that is safe to repeat moves on to another node after a
  * transient failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. A get
- * or a search also goes to another node when its own has stalled for about 100 ms. Every future
+ * or a search also goes to another node when its own has stalled for about 100 ms, or is far slower than usual. Every future
  * fails with a {@link Failure}; {@link #await} unwraps it.
  */
 public final class HttpApi implements AutoCloseable {
@@ -58,6 +59,7 @@ public final class HttpApi implements AutoCloseable {
     private final HttpClient http;
     private final List<Endpoint> endpoints;
     private final AtomicInteger turn = new AtomicInteger();
+    private final ReadPace pace = new ReadPace();
 
     /** Takes the base URLs of any of the writers and indexers. */
     public HttpApi(List<URI> urls, String token) {
@@ -333,8 +335,17 @@ public final class HttpApi implements AutoCloseable {
         int first = turn.getAndIncrement();
         Collections.rotate(usable, -first);
         Collections.rotate(suspects, -first);
+        if (call.hedged() && usable.size() > 1) {
+            // A slow node gathers unanswered reads, and then loses its turn to one at random.
+            int other = ThreadLocalRandom.current().nextInt(1, usable.size());
+            if (usable.getFirst().reads.get() > 2 * usable.get(other).reads.get() + 1) {
+                Collections.swap(usable, 0, other);
+            }
+        }
         usable.addAll(suspects);
-        return attempt(call, usable, MAX_ANSWERED_ATTEMPTS);
+        long startNs = System.nanoTime();
+        CompletableFuture<byte[]> answer = attempt(call, usable, MAX_ANSWERED_ATTEMPTS);
+        return call.hedged() ? answer.whenComplete((body, error) -> pace.ended(System.nanoTime() - startNs)) : answer;
     }
 
     /** Tries every node that cannot be reached, but only a few that refuse, so as not to multiply an overload. */
@@ -362,8 +373,12 @@ public final class HttpApi implements AutoCloseable {
                 });
             }
         };
+        long sentNs = System.nanoTime();
+        int read = call.hedged() ? 1 : 0;
+        endpoint.reads.addAndGet(read);
         endpoint.send(request, call.timeout(), rest.isEmpty())
                 .handle((response, error) -> {
+                    endpoint.reads.addAndGet(-read);
                     if (error == null && response.statusCode() / 100 == 2) {
                         return result.complete(response.body());
                     }
@@ -386,7 +401,10 @@ public final class HttpApi implements AutoCloseable {
                 .exceptionally(result::completeExceptionally)
                 .thenRun(() -> ownEnded.complete(Done.DONE));
         if (call.hedged() && !rest.isEmpty()) {
-            endpoint.watchRead(result, () -> moveOn.accept(refusalsLeft));
+            endpoint.watchRead(
+                    result,
+                    () -> !movedOn.get() && pace.allowsHedge(System.nanoTime() - sentNs),
+                    () -> moveOn.accept(refusalsLeft));
         }
         return result;
     }

@@ -27,6 +27,7 @@ class HttpApiTest {
         final AtomicInteger requests = new AtomicInteger();
         final HttpServer server;
         volatile Reply answer;
+        volatile boolean answersProbes;
         volatile CompletableFuture<Reply> late = new CompletableFuture<>();
         volatile Runnable onRequest = () -> {};
 
@@ -39,6 +40,9 @@ class HttpApiTest {
         public CompletableFuture<Reply> answer(HttpServer.Call call) {
             requests.addAndGet(call.uri().equals("/") ? 0 : 1);
             onRequest.run();
+            if (answersProbes && call.uri().equals("/")) {
+                return completedFuture(GREEN);
+            }
             return answer == null ? late : completedFuture(answer);
         }
 
@@ -98,6 +102,25 @@ class HttpApiTest {
             assertThat(api.search("things", "{}").join().path("status").asString())
                     .isEqualTo("green");
             assertThat(other.requests).hasValue(1);
+        }
+    }
+
+    @Test
+    void searchesLeaveANodeThatAnswersItsProbesAndNothingElse() {
+        Node slow = new Node(GREEN);
+        try (HttpApi api = api(slow, new Node(GREEN))) {
+            for (int i = 0; i < 200; i++) {
+                api.search("things", "{}").join();
+            }
+            slow.requests.set(0);
+            slow.answersProbes = true;
+            slow.answer = null;
+            for (int i = 0; i < 20; i++) {
+                assertThat(api.search("things", "{}").join().path("status").asString())
+                        .isEqualTo("green");
+            }
+
+            assertThat(slow.requests.get()).isLessThan(8);
         }
     }
 

@@ -1,0 +1,37 @@
+package dev.shardlog.client.api;
+
+import java.time.Duration;
+
+/**
+ * How long a client's reads usually take, and whether a slow one may go to a second node. A node that has just started answers,
+ * but late. Any thread may call.
+ */
+final class ReadPace {
+    private static final long LEAST_SLOW_NS = Duration.ofMillis(100).toNanos();
+    private static final int SLOW_TIMES = 8;
+
+    /** About how many recent reads the usual time covers. */
+    private static final int MEMORY = 64;
+
+    /** Some searches are slow wherever they go, so after a burst only one read in this many is repeated. */
+    private static final int READS_PER_HEDGE = 20;
+
+    private static final int BURST = 32;
+
+    private long usualNs;
+
+    /** Earned by reads that ended, so a client's first reads are never repeated for being slow. */
+    private int credit;
+
+    synchronized void ended(long tookNs) {
+        usualNs += (tookNs - usualNs) / MEMORY;
+        credit = Math.min(credit + 1, BURST * READS_PER_HEDGE);
+    }
+
+    /** Pays for the hedge, if it allows one. */
+    synchronized boolean allowsHedge(long waitedNs) {
+        boolean allowed = waitedNs > Math.max(LEAST_SLOW_NS, SLOW_TIMES * usualNs) && credit >= READS_PER_HEDGE;
+        credit -= allowed ? READS_PER_HEDGE : 0;
+        return allowed;
+    }
+}
