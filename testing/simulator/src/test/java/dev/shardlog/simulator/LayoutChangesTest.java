@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SettingsCommand;
+import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
@@ -166,6 +167,31 @@ final class LayoutChangesTest {
         }
         shop.audit();
         shop.assertNothingIsLeftOver();
+    }
+
+    @Test
+    void cleanupWaitsForTheNewPartitionsWhileTheOldOnesGoOnUploading() {
+        Shop shop = new Shop(1, 2);
+        SimBucket.Rule refusal = shop.cluster
+                .bucket()
+                .refuse(call -> call.verb() == SimBucket.Verb.PUT && call.key().matches("snapshots/[12]/.*"));
+        shop.set(2, 2);
+        shop.world.runUntil(
+                Duration.ofMinutes(1), "building", () -> !shop.layout().next().isEmpty());
+        long head = shop.cluster.state().shard(0).chain().head();
+        long uploaded = shop.cluster.state().versionOf("snapshots/0");
+        shop.world.runFor(Duration.ofSeconds(30));
+        assertThat(shop.layout().next()).hasSize(2);
+        assertThat(shop.cluster.state().versionOf("snapshots/0")).isGreaterThan(uploaded);
+        assertThat(shop.cluster.state().needed(0)).isEqualTo(head);
+
+        refusal.lift();
+        shop.expect(2, 2);
+        shop.world.runUntil(
+                Duration.ofMinutes(1),
+                "cleanup to go on",
+                () -> shop.cluster.state().shard(0).chain().head() > head);
+        shop.audit();
     }
 
     @Test
