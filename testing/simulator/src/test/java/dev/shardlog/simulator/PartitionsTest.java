@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PartitionsTest {
     private static final int SEEDS = Integer.getInteger("simulator.partitionSeeds", 6);
 
-    private record Waits(long cutMillis, long healedMillis, boolean keptLeader) {}
+    private record Waits(long cutMillis, boolean switched, long healedMillis, boolean keptLeader) {}
 
     @ParameterizedTest
     @ValueSource(strings = {BROKERS, OBJECTS})
@@ -68,6 +68,7 @@ class PartitionsTest {
                 .toList();
         assertThat(runs).allSatisfy(waits -> {
             assertThat(waits.cutMillis()).isLessThan(1000);
+            assertThat(waits.switched()).as("the switch ends while the partition stands").isTrue();
             assertThat(waits.healedMillis()).isLessThan(300);
             assertThat(waits.keptLeader()).as("no election on its return").isTrue();
         });
@@ -89,6 +90,7 @@ class PartitionsTest {
         writes.forgetWaits();
         world.runFor(Duration.ofSeconds(8));
         Duration cut = writes.longestWait(clients.allShards());
+        boolean switched = cluster.state().shards().stream().allMatch(Shard::hasArrived);
         String leader = cluster.leader();
 
         heal.run();
@@ -104,6 +106,6 @@ class PartitionsTest {
                         == 3);
         world.runFor(Duration.ofSeconds(3));
         return new Waits(
-                cut.toMillis(), writes.longestWait(clients.allShards()).toMillis(), leader.equals(cluster.leader()));
+                cut.toMillis(), switched, writes.longestWait(clients.allShards()).toMillis(), leader.equals(cluster.leader()));
     }
 }
