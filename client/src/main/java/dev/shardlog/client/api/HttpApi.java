@@ -391,7 +391,7 @@ public final class HttpApi implements AutoCloseable {
                                             && call.repeatable()
                                             && refusalsLeft > 1
                                             && rest.getFirst().usable()
-                                    : call.repeatable() || failure.kind() == Failure.Kind.RETRYABLE);
+                                    : call.repeatable() || failure.kind() != Failure.Kind.UNKNOWN);
                     if (!again) {
                         throw failure;
                     }
