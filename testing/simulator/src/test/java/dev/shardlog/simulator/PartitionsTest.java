@@ -68,7 +68,9 @@ class PartitionsTest {
                 .toList();
         assertThat(runs).allSatisfy(waits -> {
             assertThat(waits.cutMillis()).isLessThan(1000);
-            assertThat(waits.switched()).as("the switch ends while the partition stands").isTrue();
+            assertThat(waits.switched())
+                    .as("the switch ends while the partition stands")
+                    .isTrue();
             assertThat(waits.healedMillis()).isLessThan(300);
             assertThat(waits.keptLeader()).as("no election on its return").isTrue();
         });
@@ -106,6 +108,9 @@ class PartitionsTest {
                         == 3);
         world.runFor(Duration.ofSeconds(3));
         return new Waits(
-                cut.toMillis(), switched, writes.longestWait(clients.allShards()).toMillis(), leader.equals(cluster.leader()));
+                cut.toMillis(),
+                switched,
+                writes.longestWait(clients.allShards()).toMillis(),
+                leader.equals(cluster.leader()));
     }
 }
