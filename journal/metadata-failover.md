@@ -45,7 +45,7 @@ On real processes and a busy machine, at 30,000 writes a second, with the leader
 ## What went wrong
 
 - Object-log services first got the writers' 400 ms too. With every loop 90% busy and work at 20 times its typical cost, a burst of calls to the bucket got them
-  judged down. Their callers leave them by their own verdict, and a lost zone cost about the same with 700 ms, so they have that. At that cost one was
+  judged down. Their callers leave them by their own verdict, and a lost zone cost about the same with 700 ms, so they have that, unless their zone has lost its writers. At that cost one was
   still judged down once in five minutes; the test uses 5 times, at which a simulated hour moved nothing.
 - A follower that had batched reads for its leader stopped with a null pointer if the leader went within those 2 ms. No seed found it; a restart of 58 real nodes did.
 - The first resend of a lost request came after a second, and a test of lost answers failed. A silent member is now asked again after 400 ms, while its first attempt stays open.
