@@ -77,10 +77,12 @@ final class Dials {
                 && dial.unansweredNs <= timings.overdueHeartbeat().toNanos();
     }
 
-    /** Why the node cannot be called, once that is clear. */
-    Optional<String> failure(Member node) {
+    /** Why the node cannot be called, once that is clear. One that {@code isStarting} is slow to take its first connections. */
+    Optional<String> failure(Member node, boolean isStarting) {
         Dial dial = dialOf(node);
-        Duration limit = node.role() == Role.WRITER ? timings.linkSilence() : timings.patientSilence();
+        Duration limit = node.role() == Role.WRITER && (dial.everAnswered || !isStarting)
+                ? timings.linkSilence()
+                : timings.patientSilence();
         return dial.refusals >= REFUSALS || dial.unansweredNs >= limit.toNanos()
                 ? Optional.of(dial.failure)
                 : Optional.empty();

@@ -80,8 +80,7 @@ final class Fitness {
     }
 
     private List<String> dialProblems(Member node) {
-        return dials
-                .failure(node)
+        return dialFailure(node)
                 .map(why -> "the metadata leader cannot call it: " + why)
                 .or(() -> dials.wasEverAnswered(node)
                         ? Optional.empty()
@@ -134,7 +133,13 @@ final class Fitness {
             }
         }
         if (!moves.isEmpty() && !moving) {
-            LOG.warn("shards leave writers that run but cannot write: {}", losses);
+            writers.stream()
+                    .filter(writer -> losses.containsKey(writer.name()))
+                    .forEach(writer -> LOG.warn(
+                            "{} shards leave {}: {}",
+                            losses.get(writer.name()),
+                            writer.name(),
+                            cause(writer, handover)));
             moving = true;
             loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
         }
@@ -148,12 +153,24 @@ final class Fitness {
                 writers.add(new Handover.Writer(
                         writer.name(),
                         said,
-                        dials.failure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
+                        dialFailure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
                         isBeating(writer) && dials.answers(writer),
                         health.trusts(writer.name())));
             }
         }
         return writers;
+    }
+
+    private Optional<String> dialFailure(Member node) {
+        return dials.failure(node, !loop.hasBeenAwake(heartbeats.of(node).upSinceNs(), timings.settling()));
+    }
+
+    private static String cause(Handover.Writer writer, Handover handover) {
+        List<String> missed = handover.missedBy(writer);
+        if (writer.undialable()) {
+            return "it cannot be called";
+        }
+        return missed.isEmpty() ? "its writes are not confirmed" : "it does not reach " + String.join(" or ", missed);
     }
 
     private boolean isBeating(Member node) {

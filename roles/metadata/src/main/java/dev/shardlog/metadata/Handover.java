@@ -135,7 +135,9 @@ final class Handover {
     private boolean outreaches(Writer heir, Writer owner, String backend, Duration leastSilence) {
         Duration silence = owner.contact(backend).silence();
         Duration unbroken = heir.contact(backend).unbroken();
-        return silence.compareTo(leastSilence) >= 0
+        // A process that has just started is slow to make its first connections.
+        Duration limit = owner.contact(backend).unbroken().isZero() ? timings.patientSilence() : leastSilence;
+        return silence.compareTo(limit) >= 0
                 && hasJustReached(heir, backend)
                 && (unbroken.compareTo(silence) >= 0 || unbroken.compareTo(timings.patientSilence()) >= 0);
     }

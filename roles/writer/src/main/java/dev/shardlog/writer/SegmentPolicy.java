@@ -2,6 +2,7 @@ package dev.shardlog.writer;
 
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.log.Destination;
@@ -91,10 +92,17 @@ final class SegmentPolicy {
                 .findFirst();
     }
 
-    /** Whether a shard may begin where it once meant to, though it might choose another backend now. */
-    boolean isStillGood(Destination chosen, Shard shard) {
+    /** Whether a shard can begin where it once meant to, though it might choose another place now. */
+    boolean isStillGood(Destination chosen) {
+        ClusterState state = metadata.state();
+        long running = chosen.placement().holders().stream()
+                .filter(holder -> {
+                    Member server = state.members().get(holder.name());
+                    return server != null && server.up() && server.incarnation() == holder.incarnation();
+                })
+                .count();
         return fallback.isWorthTrying(chosen.backend())
-                && placeOn(chosen.backend(), shard).equals(Optional.of(chosen));
+                && running >= state.backend(chosen.backend()).quorum();
     }
 
     private boolean isTrusted(String backend) {

@@ -117,7 +117,7 @@ final class Takeovers {
         Segment announcement = owned.announcement;
         Optional<Destination> first = Optional.ofNullable(announcement)
                 .map(Destination::of)
-                .filter(announced -> policy.isStillGood(announced, shard))
+                .filter(policy::isStillGood)
                 .or(() -> policy.destination(shard));
         if (first.isEmpty()) {
             if (shard.chain().open() != null) {

@@ -6,6 +6,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.runtime.Condition;
@@ -176,6 +177,21 @@ class StallTest {
         calls.lift();
         day.recover(heal);
         assertThat(day.owners()).contains(cutOff, misplaced);
+    }
+
+    @Test
+    void aWriterThatIsSlowToMakeItsFirstConnectionsKeepsItsShards() {
+        Day day = new Day(BROKERS, 1);
+        List<String> owners = day.owners();
+        Wires.Rule cold = day.scene
+                .world
+                .wires()
+                .hold(message -> message.request() instanceof MetadataProtocol.Knock
+                        && (message.from().equals("writer-1") || message.to().equals("writer-1")));
+        day.cluster.reboot("writer-1");
+        day.scene.runMillis(1500);
+        assertThat(day.owners()).isEqualTo(owners);
+        day.recover(cold::lift);
     }
 
     @Test

@@ -1,0 +1,27 @@
+# Paying for a held seal once
+
+## The problem
+
+With seals and chain commits both held for 3 s, a frozen writer cost 7.0 s. The link carries the end that the seal finds, so the two
+were in series. [The earlier entry](takeover.md) concluded that they had to be.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Link first, and record the end in a second commit | That commit is held too, and until it lands a rival may end the old segment elsewhere. So writes still wait for it |
+| Let the epoch imply the new segment | The id follows from the epoch, but the place is the writer's choice, and a rival must know where to look |
+| A list of announced segments, the newest with a checkpoint deciding | Every takeover would be quick, but each checkpoint would have to record all the links before it: a change of the record format |
+| One announced segment, whose checkpoint already names its start (chosen) | A takeover that finds an announcement pays twice. That takes two lost owners within one hold |
+
+Only the last was built. A takeover announces only when it has run for 150 ms, so the usual one makes no extra commit.
+
+## Evidence
+
+`TakeoverTest` holds both for 3 s and waits under 4 s, on each backend. Spin finds no violation in 527,291 and 336,819 states, and finds one
+with each of five guards removed. A new fault of the random runs deposes owners between their announcement and their link. 250 seeds pass with it. With
+adoption taken out, 5 of 40 fail, and so does `writesInAnAnnouncedSegmentOutliveAnOwnerWhoseLinkNeverCommits`.
+
+Real processes did not show the 4 s. They ran only on a machine with a load of 80 to 190 on 32 cores, where waits of seconds came with no fault at all, and gave 5.1 and 5.7 s, and 7.0 and
+12 s at the highest load. Reading the code for a cause found one way to pay twice: the announced segment was dropped whenever the shard's placement had changed meanwhile, which any
+change of owners can do. It is now kept while enough of its servers run. Whether that was the cause was not shown.
