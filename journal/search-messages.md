@@ -12,7 +12,7 @@ about 90 for the others, which makes the same work dearer. Each figure is from o
 | Of that, encoding and decoding | 1,040 | 250 | 120 |
 | Encoding and decoding on each indexer | 255 | 115 | 90 |
 
-So outside its lanes a partition cost about 0.85 ms, and now costs about 0.45, on the busier machine. That is not the small fraction that was hoped for.
+So outside its lanes a partition cost about 0.85 ms, and now costs about 0.47, on the busier machine. That is not the small fraction that was hoped for.
 What is left is mostly the kernel's: two sends, and four threads woken, for each round.
 
 | Option | Result |

@@ -15,7 +15,7 @@ come from reading the code, and the last two were then seen in a simulation of t
 |---|---|
 | Gateways refuse by the reported backlog, and refusals are retried (5e576524) | 980 to 1,730, after two seconds with almost none. At ten times the load the simulation ran out of memory |
 | Also refusals that end a search, and no hedge to a busy replica | 270 to 770 |
-| Also each request counts against news that has faded (8165c968) | **1,440 to 1,510**, with a p99 of 160 ms. The same at ten times the load |
+| Also each request counts against news that has faded (kept) | **1,440 to 1,510**, with a p99 of 160 ms. The same at ten times the load |
 
 The second row was a surprise. A gateway forgot the backlog of a replica that it avoided, took it for idle, and admitted everything until its first answer came, 1.5 s later.
 The first second or two of a sudden overload still lose up to a second's work.
