@@ -56,7 +56,7 @@ public final class Indexer {
         this(loop, network, metadata, presence, log, bucket, folders, tuning, LoggerFactory.getLogger(Replica.class));
     }
 
-    /** @param rejected hears of writes that could not be applied */
+    /** @param rejected hears of writes that could not be applied, and of changes of leader */
     public Indexer(
             Loop loop,
             Network network,
@@ -78,7 +78,7 @@ public final class Indexer {
                 new FieldMemory(tuning.fieldBytes()),
                 tuning,
                 new Mappings(),
-                new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes()),
+                new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes(), rejected),
                 loop.worker("chores"),
                 loop.worker("wide-merges"),
                 new LongAdder(),

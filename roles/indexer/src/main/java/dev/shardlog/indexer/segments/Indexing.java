@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides where one copy's segments come from.
@@ -32,7 +30,6 @@ import org.slf4j.LoggerFactory;
  * slow the machines are short of time, and more inverting would make that worse: the first leads, and the others are patient.
  */
 public final class Indexing {
-    private static final Logger LOG = LoggerFactory.getLogger(Indexing.class);
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration FIRST_REST = Duration.ofSeconds(4);
     private static final Duration LONGEST_REST = Duration.ofSeconds(64);
@@ -107,7 +104,7 @@ public final class Indexing {
             leader = chosen;
             chosenAwakeNs = loop.awakeNs();
             node.counts.leaderChanges++;
-            LOG.info(
+            node.log.info(
                     "the segments of partition {} now come from {}",
                     partition,
                     chosen == null ? node.name : chosen.member.name());
@@ -247,7 +244,7 @@ public final class Indexing {
         boolean late = leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
         if (late) {
             if (fitness == Fitness.FIT) {
-                LOG.info("another copy should lead partition {}: text has waited {} ms", partition, age.toMillis());
+                node.log.info("another copy should lead partition {}: text has waited {} ms", partition, age.toMillis());
                 boolean relapse = !rest.isZero() && !loop.hasElapsed(slowNs, LONGEST_REST.multipliedBy(2));
                 rest = !relapse ? FIRST_REST : rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
             }

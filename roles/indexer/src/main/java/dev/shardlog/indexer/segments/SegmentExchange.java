@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
 
 /** One indexer's end of the sharing of segments: it hands peers' requests to its open copies, and counts for them all. */
 public final class SegmentExchange {
@@ -36,6 +37,7 @@ public final class SegmentExchange {
     final Network network;
     final String name;
     final int pieceBytes;
+    final Logger log;
     final Counts counts = new Counts();
 
     private final Metadata metadata;
@@ -46,12 +48,13 @@ public final class SegmentExchange {
     private int reads;
     private boolean warm = true;
 
-    public SegmentExchange(Loop loop, Network network, Metadata metadata, String name, int pieceBytes) {
+    public SegmentExchange(Loop loop, Network network, Metadata metadata, String name, int pieceBytes, Logger log) {
         this.loop = loop;
         this.network = network;
         this.metadata = metadata;
         this.name = name;
         this.pieceBytes = pieceBytes;
+        this.log = log;
         this.freshLane = loop.worker("transfer-fresh");
         this.bulkLane = loop.worker("transfer-bulk");
         network.serve(

@@ -1,0 +1,65 @@
+package dev.shardlog.indexer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** One shard, which gets a write each millisecond. */
+class LagTest implements LogSource {
+    private final World world = new World(1);
+    private final Lag lag = new Lag(world.start("indexer"), this, List.of(0));
+    private long tail = 20_000;
+    private long searchable;
+
+    @Override
+    public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Long>> tails(List<Integer> shards) {
+        return completedFuture(Map.of(0, tail));
+    }
+
+    private void step(int writesPerMilli) {
+        world.runFor(Duration.ofMillis(100));
+        tail += 100;
+        searchable = Math.min(tail, searchable + 100L * writesPerMilli);
+        lag.update(new long[] {searchable});
+    }
+
+    @Test
+    void aNewReplicaLagsUntilItIsNearTheTail() {
+        while (!lag.hasCaughtUp()) {
+            step(2);
+        }
+        assertThat(tail - searchable).as("it has only the writes from before its start").isGreaterThan(9000);
+        for (int steps = 0; steps < 200 && lag.isLagging(); steps++) {
+            step(2);
+        }
+
+        assertThat(lag.isLagging()).isFalse();
+        assertThat(tail - searchable).isLessThan(1500);
+    }
+
+    @Test
+    void aReplicaThatStaysBehindNeverLooksFresh() {
+        step(1000);
+        step(1000);
+        assertThat(lag.isLagging()).isFalse();
+        for (int steps = 0; steps < 60; steps++) {
+            step(0);
+        }
+
+        for (int steps = 0; steps < 300; steps++) {
+            step(1);
+            assertThat(lag.isLagging()).isTrue();
+        }
+    }
+}
