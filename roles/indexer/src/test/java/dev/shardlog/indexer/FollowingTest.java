@@ -160,6 +160,31 @@ class FollowingTest {
         without(leader).forEach(name -> assertThat(segmentsOf(name)).isEqualTo(segmentsOf(leader)));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void followersKeepTakingSegmentsWhileALoadFillsTheirBuffers(long seed) {
+        rig = new Rig(seed, 3, 4, 4, 1);
+        rig.tuning = new IndexerTuning(Duration.ofMillis(200), 16 << 10, 200_000, 2, 64 << 10);
+        rig.startAll().create("shop", Model.PROPERTIES);
+        run(1);
+        ALL.forEach(name -> rig.slowLanes.put(name, "invert"));
+        // Beyond 2,048 documents, a segment's statistics for scores are estimates.
+        for (int id = 0; id < 2000; id++) {
+            rig.append(Write.upsert("shop", "id-" + id, "{\"title\":\"oak " + id + "\"}"));
+        }
+        run(3);
+        assertThat(rig.conditions.values())
+                .anyMatch(condition -> condition.figures().get("lag_millis") > 1500);
+        rig.world.runFor(Duration.ofMinutes(2));
+        rig.slowLanes.clear();
+
+        assertThat(ALL.stream()
+                        .mapToLong(name -> figure(name, "documents_inverted"))
+                        .sum())
+                .isBetween(2000L, 3000L);
+        assertAllAgree();
+    }
+
     @Test
     void eachZoneHasItsOwnLeaderAndNoSegmentLeavesIt() {
         start(1, "a", "a", "b", "b");

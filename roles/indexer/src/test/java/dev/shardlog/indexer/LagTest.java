@@ -39,7 +39,9 @@ class LagTest implements LogSource {
         while (!lag.hasCaughtUp()) {
             step(2);
         }
-        assertThat(tail - searchable).as("it has only the writes from before its start").isGreaterThan(9000);
+        assertThat(tail - searchable)
+                .as("it has only the writes from before its start")
+                .isGreaterThan(9000);
         for (int steps = 0; steps < 200 && lag.isLagging(); steps++) {
             step(2);
         }

@@ -244,7 +244,8 @@ public final class Indexing {
         boolean late = leads() && age.compareTo(limit) > 0 && loop.hasBeenAwake(chosenAwakeNs, limit);
         if (late) {
             if (fitness == Fitness.FIT) {
-                node.log.info("another copy should lead partition {}: text has waited {} ms", partition, age.toMillis());
+                node.log.info(
+                        "another copy should lead partition {}: text has waited {} ms", partition, age.toMillis());
                 boolean relapse = !rest.isZero() && !loop.hasElapsed(slowNs, LONGEST_REST.multipliedBy(2));
                 rest = !relapse ? FIRST_REST : rest.compareTo(LONGEST_REST) < 0 ? rest.multipliedBy(2) : rest;
             }

@@ -39,7 +39,8 @@ class LeadersTest {
     @Test
     void leadersAreSpreadOverTheMachines() {
         assertThat(leaders()).hasSize(8);
-        assertThat(leaders().stream().map(leader -> leader.address().host()).distinct()).hasSizeGreaterThanOrEqualTo(7);
+        assertThat(leaders().stream().map(leader -> leader.address().host()).distinct())
+                .hasSizeGreaterThanOrEqualTo(7);
     }
 
     @Test
