@@ -52,7 +52,8 @@ blocks are left to Lucene's writer. It stores no offsets, so a highlighter has t
 Retail documents of 300 bytes, a heap of 4 GB, at 154ea9e1: a `set` cost 9.9 µs, and the heap held 602 MB with most rows changed. The collector's longest pause was 0.07 ms, with no stall. A checkpoint took 1.8 s on its own lane, and
 opening it 6.3 s. The longest round of 250 writes took 355 ms in the first changes after the load, when columns are read into memory, and 90 ms later on.
 
-That run also showed a wrong guess: that rows need no compression because text is the bulk. The sources took 370 bytes a document, more than they had come in. Rows that are much of their document are now compressed too.
+That run also showed a wrong guess: that rows need no compression because text is the bulk. The sources took 370 bytes a document, more than they had come in. Rows that are much of their document are now compressed too,
+which made that 245 bytes, and the load 40 µs a document instead of 34.
 
 ## Tests
 
