@@ -35,6 +35,16 @@ An indexer's hold on cleanup is by shard, and it may have passed a shard for the
 
 At c3b17716, 600 seeds of the simulator with indexers (1001, 1006, …), now with random `set` orders among the faults, broke no promise.
 
+Two runs of `bench` on the retail catalog split and joined under load, on a machine with a load average of over 100, so their times say little. Every promise about writes and answers held in both.
+
+| Indexers, products, writes and queries a second | Split | Join | Failed queries |
+|---|---|---|---|
+| 4; 100,000; 4,000; 100 (490c583d) | 1 to 2 in 9 s | 2 to 1 in 13 s | None |
+| 6; 500,000; 30,000; 500 (6f7fbd33 and others' work of the next minutes) | 1 to 3 in 93 s, after the load had ended | The run ended first | 27% |
+
+In the second, every old replica lagged 3 s after the order, and the generator ran late. It showed that the swap waited for all new copies to be free of lag at once, which
+overload can put off for ever while the indexers do double work. That wait now ends if the old copies lag too. The run was not repeated.
+
 | Guard taken out | Caught by |
 |---|---|
 | The hold's new generation | `ReplicaMoverTest` |

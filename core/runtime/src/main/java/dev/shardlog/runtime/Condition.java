@@ -24,7 +24,7 @@ public record Condition(
      * An indexer's copy of one partition.
      *
      * @param caughtUp whether it is ready for searches
-     * @param durable whether the bucket and the log could rebuild it as it is
+     * @param durable whether it has caught up at least once, and the bucket and the log could rebuild it as it is
      * @param writes how many it has applied since the cluster was created
      */
     public record Copy(int partition, boolean caughtUp, boolean durable, long documents, long bytes, long writes) {}

@@ -95,11 +95,18 @@ final class ReplicaMover {
         List<Partition> placed = IntStream.range(0, next.size())
                 .mapToObj(nth -> new Partition(next.get(nth).id(), next.get(nth).shards(), wanted.get(nth)))
                 .toList();
-        boolean built = placed.equals(next)
-                && next.stream()
-                        .allMatch(partition ->
-                                partition.replicas().stream().allMatch(name -> reports.canStandIn(partition, name)));
+        boolean built = placed.equals(next) && next.stream().allMatch(child -> isBuilt(child, layout, reports));
         return built ? layout.cutOver() : layout.withNext(placed);
+    }
+
+    /** If the old partitions lag too, waiting for new ones that do not would only keep the indexers doing both. */
+    private static boolean isBuilt(Partition child, Layout layout, CopyReports reports) {
+        boolean parentsLag = layout.parentsOf(child).stream()
+                .allMatch(parent -> parent.replicas().stream().noneMatch(name -> reports.hasCaughtUp(parent, name)));
+        return child.replicas().stream()
+                .allMatch(name -> reports.of(child, name)
+                        .filter(copy -> copy.durable() && (copy.caughtUp() || parentsLag))
+                        .isPresent());
     }
 
     private static Layout move(Layout layout, int replicas, Fleet fleet, CopyReports reports) {

@@ -205,15 +205,22 @@ final class ReplicaMoverTest {
     }
 
     @Test
+    void aSplitEndsEvenIfOldAndNewCopiesAllLag() {
+        create(4, AUTO, false);
+        behind.addAll(state.members().keySet());
+        set(AUTO, 2);
+        assertShape(after(SOON), 2, 2);
+    }
+
+    @Test
     void whatAnIndexerPassedBeforeItGainedAPartitionNoLongerCounts() {
         create(1, AUTO, false);
         Command early = new ConsumerCommand.Pass("i0", 0, Map.of(0, 100L));
         state = state.apply(early);
         assertThat(state.needed(0)).isEqualTo(100);
 
-        behind.add("i0");
         set(AUTO, 2);
-        assertThat(after(SOON).next()).hasSize(2);
+        assertThat(after(STEP).next()).hasSize(2);
         assertThat(state.needed(0)).isZero();
         assertThatThrownBy(() -> state.apply(early)).hasMessageContaining("no consumer");
     }
