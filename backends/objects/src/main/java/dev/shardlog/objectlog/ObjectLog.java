@@ -42,7 +42,7 @@ public final class ObjectLog {
     private static final String STALLED = "the object store to take an upload";
 
     /** Reads have their own lane, so that they leave connections for uploads. */
-    private static final int PARALLEL_READS = 128;
+    private static final int PARALLEL_READS = 256;
 
     private final ServiceContext context;
     private final SealRelay relay;

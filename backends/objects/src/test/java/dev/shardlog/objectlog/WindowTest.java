@@ -145,14 +145,17 @@ class WindowTest {
         Scene roomy = new Scene(1, ObjectTuning.DEFAULT);
         TestAppender behind = roomy.open(0);
         TestAppender taken = roomy.open(1);
+        TestAppender alsoBehind = roomy.open(2);
         roomy.write(250, behind);
+        roomy.write(250, alsoBehind);
         roomy.write(1, taken);
         roomy.services.restart("log-0");
         assertThat(roomy.sealAndFindTail(taken)).isEqualTo(1);
 
         SimBucket.Rule stuck =
                 roomy.bucket.hold(call -> call.verb() == Verb.GET && call.key().contains("/o-"));
-        roomy.otherNode.detach(roomy.loglet(behind).read(0, 250, 1 << 20));
+        List.of(behind, alsoBehind)
+                .forEach(each -> roomy.otherNode.detach(roomy.loglet(each).read(0, 250, 1 << 20)));
         roomy.pass(100);
         stuck.stopMatching();
         assertThat(roomy.millisFor(() -> roomy.assertHolds(taken, 1))).isLessThan(100);

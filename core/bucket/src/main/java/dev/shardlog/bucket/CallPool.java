@@ -12,6 +12,9 @@ final class CallPool implements AutoCloseable {
     private final ExecutorService caller;
     private final CompletableFuture<S3Clients> clients;
 
+    /** How many are under way. Only the loop uses it. */
+    int calls;
+
     CallPool(String name, BucketConfig config, int maxConnections, Duration timeout) {
         caller = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name(name).daemon().factory());

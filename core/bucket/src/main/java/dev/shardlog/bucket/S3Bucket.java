@@ -69,7 +69,7 @@ public final class S3Bucket implements Bucket, AutoCloseable {
     private final PeerHealth<Integer> health;
     private final CallPool general;
     private volatile CallPool uploads;
-    private int calls;
+
     private String lastComplaint = "";
     private volatile boolean lastPutMadeVersion;
     private volatile boolean closed;
@@ -273,21 +273,22 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         if (closed) {
             return failedFuture(Failure.retryable("the bucket's client is closed"));
         }
-        if (calls == MAX_CALLS) {
+        if (lane.calls == MAX_CALLS) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, MAX_CALLS + " calls wait for the object store"));
         }
-        calls++;
+        lane.calls++;
         steering.began(endpoint);
         CompletableFuture<Done> verdict = new CompletableFuture<>();
         if (config.endpoints().size() > 1) {
             loop.detach(health.watch(endpoint, verdict));
         }
         return route.carry(config.endpoints().get(endpoint), timeout, () -> lane.call(endpoint, request))
-                .handleAsync((value, error) -> finish(endpoint, verdict, value, error), loop);
+                .handleAsync((value, error) -> finish(lane, endpoint, verdict, value, error), loop);
     }
 
-    private <T> T finish(int endpoint, CompletableFuture<Done> verdict, T value, @Nullable Throwable error) {
-        calls--;
+    private <T> T finish(
+            CallPool lane, int endpoint, CompletableFuture<Done> verdict, T value, @Nullable Throwable error) {
+        lane.calls--;
         Throwable cause = error == null ? null : S3Errors.unwrap(error);
         boolean healthy = cause == null || !S3Errors.blamesEndpoint(cause);
         steering.ended(endpoint, healthy);
