@@ -53,6 +53,9 @@ public final class Run {
 
     private static final int COPIES = 3;
 
+    /** The log takes a large preload far sooner than the indexers do. */
+    private static final Duration INDEXING_PATIENCE = Duration.ofMinutes(15);
+
     /**
      * How to run.
      *
@@ -282,7 +285,7 @@ public final class Run {
         long loaded = generator.preload();
         if (indexed) {
             queries.preload();
-            Calls.insist(() -> stage.api().refresh(stage.index()));
+            Calls.insist(() -> stage.api().refresh(stage.index()), INDEXING_PATIENCE, Duration.ofSeconds(1));
         }
         stage.say()
                 .accept(String.format(
