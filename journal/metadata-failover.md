@@ -64,3 +64,6 @@ Every process was killed, and all were started with `run` at once, on one machin
 Nothing was changed for these, and they say little about machines with cores of their own. No member ran out of memory.
 
 A node now refuses after 1 s, not 1.8, in its first 10 s of writes, because the late answers of earlier runs were up to 0.85 s past their deadline.
+The outside check's `power` then passed once, on 6 cores, with 1.43 s at most. It failed once, beside a second cluster at a load of 70 to 90: one indexer
+gave five late 503s, the latest after 2.85 s, having sent nothing at all for 1.6 s. The cause of that stall was not found. In the run that passed, no pause
+of a JVM reached 0.33 s.
