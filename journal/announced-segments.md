@@ -22,6 +22,7 @@ Only the last was built. A takeover announces only when it has run for 150 ms, s
 with each of five guards removed. A new fault of the random runs deposes owners between their announcement and their link. 250 seeds pass with it. With
 adoption taken out, 5 of 40 fail, and so does `writesInAnAnnouncedSegmentOutliveAnOwnerWhoseLinkNeverCommits`.
 
-Real processes did not show the 4 s. They ran only on a machine with a load of 80 to 190 on 32 cores, where waits of seconds came with no fault at all, and gave 5.1 and 5.7 s, and 7.0 and
+Real processes ran only on a machine with a load of 80 to 190 on 32 cores, where waits of seconds came with no fault at all, and gave 5.1 and 5.7 s, and 7.0 and
 12 s at the highest load. Reading the code for a cause found one way to pay twice: the announced segment was dropped whenever the shard's placement had changed meanwhile, which any
-change of owners can do. It is now kept while enough of its servers run. Whether that was the cause was not shown.
+change of owners can do. It is now kept while enough of its servers run. Whether that was the cause was not shown. A later run of `worst-day.json` without that change gave 4.05 s, and a small
+run with it 5.05 and 3.68 s, all at a load near 100.

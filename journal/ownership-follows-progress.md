@@ -27,7 +27,8 @@ The liveness check also failed when only the producer was cut from a writer. Let
 [Before](fallback.md), only 2 s without any progress counted. Now a block that waits 550 ms does, unless the backend says that it is queued: leaving an overloaded backend sends its backlog twice.
 
 At first a probe within 450 ms counted toward the return. In a brownout of 8 times, shards came back within a minute in 2 of 6 runs. A fixed lower limit would keep shards off a store that is always slow. So the
-limit is five usual waits, at least 550 ms, and a probe must take under half of it.
+limit became five usual waits, at least 550 ms, and a probe must take under half of it. In a real run on a starved machine, usual waits were 300 to 400 ms, and a brownout then cost 2.2 s. That
+showed how soon the limit left its floor: from a usual wait of 110 ms. It now grows only from 183 ms on.
 
 ## Figures
 

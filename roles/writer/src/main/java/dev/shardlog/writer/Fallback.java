@@ -35,8 +35,11 @@ final class Fallback {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(5);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(40);
 
-    /** A wait is slow only if it is this many times the usual one. */
-    private static final int USUAL_WAITS = 5;
+    /** A usual wait of up to this part of the least limit is ordinary. */
+    private static final int ORDINARY_DIVISOR = 3;
+
+    /** The limit grows by this many times what the usual wait has beyond that. */
+    private static final int EXCESS_FACTOR = 5;
 
     /** About how many ticks the usual wait covers. A brownout is left long before it has become usual. */
     private static final int MEMORY_TICKS = 100;
@@ -136,11 +139,13 @@ final class Fallback {
         }
     }
 
-    /** A store that is always slow is not left for being so. */
+    /** A store that is always slow is not left for being so. One whose usual waits are ordinary gets the least time. */
     private Duration slowWaitOn(String backend) {
+        long leastNs = timings.slowAppend().toNanos();
+        long excessNs = usualWaitsNs.getOrDefault(backend, 0L) - leastNs / ORDINARY_DIVISOR;
         return Duration.ofNanos(Math.clamp(
-                USUAL_WAITS * usualWaitsNs.getOrDefault(backend, 0L),
-                timings.slowAppend().toNanos(),
+                leastNs + EXCESS_FACTOR * excessNs,
+                leastNs,
                 timings.backendSilence().toNanos()));
     }
 
