@@ -7,5 +7,10 @@ import java.io.IOException;
 public interface Documents {
     Document read(int doc) throws IOException;
 
-    String id(int doc) throws IOException;
+    /** Its source is empty, which saves decompressing it. */
+    Document withoutSource(int doc) throws IOException;
+
+    default String id(int doc) throws IOException {
+        return withoutSource(doc).id();
+    }
 }

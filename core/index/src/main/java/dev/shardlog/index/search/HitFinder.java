@@ -1,5 +1,7 @@
 package dev.shardlog.index.search;
 
+import dev.shardlog.index.columns.Documents;
+
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
@@ -81,8 +83,9 @@ final class HitFinder {
         if (search.scored() && !Float.isFinite(hit.score())) {
             throw Failure.invalid("the boosts are so large that a score overflows");
         }
-        Document whole = hit.segment().leaf().documents().read(hit.doc());
-        byte[] source = filter == null ? new byte[0] : filter.apply(whole.source());
+        Documents documents = hit.segment().leaf().documents();
+        Document whole = filter == null ? documents.withoutSource(hit.doc()) : documents.read(hit.doc());
+        byte[] source = filter == null ? whole.source() : filter.apply(whole.source());
         List<Key> keys = List.copyOf(hit.keys().subList(0, search.sort().size()));
         long bytes = HIT_BYTES + 2L * whole.id().length() + source.length;
         for (Key key : keys) {

@@ -62,9 +62,10 @@ public final class StoredSegment {
         }
 
         @Override
-        public String id(int doc) throws IOException {
-            Row row = changed.get(doc);
-            return (row != null ? row : sources.newReader().row(doc)).id();
+        public Document withoutSource(int doc) throws IOException {
+            Row newer = changed.get(doc);
+            Row row = newer != null ? newer : sources.newReader().row(doc);
+            return new Document(row.id(), row.version(), row.seqNo(), new byte[0]);
         }
     }
 

@@ -30,12 +30,12 @@ public final class OneSegment implements AutoCloseable {
             segment = columns.prepare(reader.leaves().getFirst().reader(), () -> new Documents() {
                 @Override
                 public Document read(int doc) {
-                    return new Document(id(doc), 1, 1, new byte[0]);
+                    return withoutSource(doc);
                 }
 
                 @Override
-                public String id(int doc) {
-                    return "d" + doc;
+                public Document withoutSource(int doc) {
+                    return new Document("d" + doc, 1, 1, new byte[0]);
                 }
             });
             columns.add(segment);

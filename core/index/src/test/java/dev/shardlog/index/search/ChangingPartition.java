@@ -156,12 +156,12 @@ final class ChangingPartition implements AutoCloseable {
         Documents documents = new Documents() {
             @Override
             public Document read(int doc) {
-                return new Document(id(doc), 1, 1, new byte[0]);
+                return withoutSource(doc);
             }
 
             @Override
-            public String id(int doc) {
-                return inOrder.get(doc).id();
+            public Document withoutSource(int doc) {
+                return new Document(inOrder.get(doc).id(), 1, 1, new byte[0]);
             }
         };
         try (DirectoryReader reader = DirectoryReader.open(folder)) {

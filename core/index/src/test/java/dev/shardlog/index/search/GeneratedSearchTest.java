@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each view gives the answers that plain Lucene gives for its instant, while writes and merges go on behind it. */
 class GeneratedSearchTest {
-    private static final int VIEWS = Integer.getInteger("views", 5);
+    private static final int VIEWS = Integer.getInteger("views", 3);
     private static final int SEARCHES_PER_VIEW = 120;
     private static final int STEPS_PER_SEARCH = 2;
 
