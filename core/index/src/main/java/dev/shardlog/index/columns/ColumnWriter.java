@@ -89,12 +89,20 @@ final class ColumnWriter {
     /** What {@link #write} will replace. */
     Patch oldValues() {
         int[] docs = Patch.docsOf(pending);
-        return new Patch(
-                docs, Arrays.stream(docs).mapToObj(column.loadedCells()::get).toArray());
+        Cells cells = column.loadedCells();
+        Object[] old = new Object[docs.length];
+        for (int i = 0; i < docs.length; i++) {
+            old[i] = cells.get(docs[i]);
+        }
+        return new Patch(docs, old);
     }
 
     void write(int[] docs, long revision) throws IOException {
-        column.write(docs, Arrays.stream(docs).mapToObj(pending::get).toArray(long[][]::new));
+        long[][] values = new long[docs.length][];
+        for (int i = 0; i < docs.length; i++) {
+            values[i] = pending.get(docs[i]);
+        }
+        column.write(docs, values);
         pending = new IntObjectHashMap<>();
         // Counting reads the whole column, so a large one waits longer.
         if (addedTerms() > 2 * termsInUse + SPARE_TERMS + column.segment().maxDoc() / 64) {

@@ -1,8 +1,7 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.columns.Documents;
-
 import dev.shardlog.documents.writes.Document;
+import dev.shardlog.index.columns.Documents;
 import dev.shardlog.index.matching.Clause;
 import dev.shardlog.index.matching.Matcher;
 import dev.shardlog.index.matching.SearchedSegment;
