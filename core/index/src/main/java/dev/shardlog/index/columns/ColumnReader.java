@@ -36,7 +36,7 @@ public final class ColumnReader {
     public void read(int[] docs, int count, IOConsumer<Entries> batches) throws IOException {
         for (int from = 0; from < count; ) {
             int to = readNow(docs, from, Math.min(count, from + BATCH));
-            List<Patch> patches = undo.afterReading();
+            List<OldValues> patches = undo.afterReading();
             for (int i = patches.size() - 1; i >= 0; i--) {
                 putBack(patches.get(i), docs, from, to);
             }
@@ -68,7 +68,7 @@ public final class ColumnReader {
             return false;
         }
         cells.retain(words, base, count, ranges.froms()[0], ranges.tos()[0]);
-        for (Patch patch : undo.afterReading().reversed()) {
+        for (OldValues patch : undo.afterReading().reversed()) {
             int[] changed = patch.docs();
             for (int i = DocSet.seek(changed, 0, changed.length, base);
                     i < changed.length && (changed[i] - base) / Long.SIZE < count;
@@ -83,7 +83,7 @@ public final class ColumnReader {
         return true;
     }
 
-    private void putBack(Patch patch, int[] docs, int from, int to) {
+    private void putBack(OldValues patch, int[] docs, int from, int to) {
         int[] changed = patch.docs();
         int copied = -1;
         for (int i = DocSet.seek(changed, 0, changed.length, docs[from]);

@@ -87,14 +87,14 @@ final class ColumnWriter {
     }
 
     /** What {@link #write} will replace. */
-    Patch oldValues() {
-        int[] docs = Patch.docsOf(pending);
+    OldValues oldValues() {
+        int[] docs = OldValues.docsOf(pending);
         Cells cells = column.loadedCells();
         Object[] old = new Object[docs.length];
         for (int i = 0; i < docs.length; i++) {
             old[i] = cells.get(docs[i]);
         }
-        return new Patch(docs, old);
+        return new OldValues(docs, old);
     }
 
     void write(int[] docs, long revision) throws IOException {

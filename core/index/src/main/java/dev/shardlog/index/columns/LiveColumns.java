@@ -145,7 +145,7 @@ public final class LiveColumns implements AutoCloseable {
 
     /** Makes a view with every change so far. It waits for no reader. */
     public void publish() throws IOException {
-        Map<Object, Patch> replaced = new HashMap<>();
+        Map<Object, OldValues> replaced = new HashMap<>();
         changedColumns.forEach(writer -> replaced.put(writer.column(), writer.oldValues()));
         Revision revision = new Revision(chain.getLast().number + 1, replaced);
         chain.getLast().next = revision;

@@ -8,14 +8,14 @@ final class Revision {
     final long number;
 
     /** The values that it replaced, by the column or the segment that had them. */
-    final Map<Object, Patch> replaced;
+    final Map<Object, OldValues> replaced;
 
     volatile @Nullable Revision next;
 
     /** Whether its view has been given up by all. */
     volatile boolean released;
 
-    Revision(long number, Map<Object, Patch> replaced) {
+    Revision(long number, Map<Object, OldValues> replaced) {
         this.number = number;
         this.replaced = replaced;
     }

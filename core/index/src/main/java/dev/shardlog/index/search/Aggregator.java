@@ -49,7 +49,7 @@ final class Aggregator {
     private final List<SearchedSegment> segments;
     private final Search search;
     private final SegmentWorkers workers;
-    private final Dictionaries dictionaries;
+    private final TermDictionaries dictionaries;
     private final Budget budget;
     private int buckets;
 
@@ -57,7 +57,7 @@ final class Aggregator {
             List<SearchedSegment> segments,
             Search search,
             SegmentWorkers workers,
-            Dictionaries dictionaries,
+            TermDictionaries dictionaries,
             Budget budget) {
         this.segments = segments;
         this.search = search;

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 public final class Finder {
     private final SegmentWorkers workers;
     private final SegmentCache cache;
-    private final Dictionaries dictionaries;
+    private final TermDictionaries dictionaries;
 
     /** @param cacheBytes for all that it remembers */
     public Finder(SegmentWorkers workers, long cacheBytes) {
         this.workers = workers;
         this.cache = new SegmentCache(cacheBytes - cacheBytes / 4);
-        this.dictionaries = new Dictionaries(cacheBytes / 4);
+        this.dictionaries = new TermDictionaries(cacheBytes / 4);
     }
 
     public Statistics survey(List<View> partitions, Search search, Budget budget) throws IOException {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bucket for each term of a keyword. */
 record TermGrouping(
-        Dictionaries.Dictionary dictionary, @Nullable Key missing, Budget budget) implements Grouping {
+        TermDictionaries.TermDictionary dictionary,
+        @Nullable Key missing,
+        Budget budget) implements Grouping {
     @Override
     public Grouper open(SearchedSegment segment, FieldReader reader) throws IOException {
         ColumnReader terms = reader.column();

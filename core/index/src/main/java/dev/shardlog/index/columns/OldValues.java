@@ -5,9 +5,7 @@ import org.apache.lucene.internal.hppc.IntObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A value for each of some rising documents. It is never changed. */
-record Patch(int[] docs, @Nullable Object[] values) {
-    static final Patch EMPTY = new Patch(new int[0], new Object[0]);
-
+record OldValues(int[] docs, @Nullable Object[] values) {
     static int[] docsOf(IntObjectHashMap<?> changes) {
         int[] docs = changes.keys().toArray();
         Arrays.sort(docs);
@@ -15,7 +13,7 @@ record Patch(int[] docs, @Nullable Object[] values) {
     }
 
     /** Where both have a document, this one's value stands. */
-    Patch over(Patch other) {
+    OldValues over(OldValues other) {
         int[] both = new int[docs.length + other.docs.length];
         @Nullable Object[] chosen = new Object[both.length];
         int size = 0;
@@ -29,6 +27,6 @@ record Patch(int[] docs, @Nullable Object[] values) {
                 chosen[size] = other.values[theirs++];
             }
         }
-        return new Patch(Arrays.copyOf(both, size), Arrays.copyOf(chosen, size));
+        return new OldValues(Arrays.copyOf(both, size), Arrays.copyOf(chosen, size));
     }
 }

@@ -14,29 +14,29 @@ import org.apache.lucene.util.ArrayUtil;
  * Numbers the terms of the keywords that are aggregated, alike in all segments, so that a facet counts into one array. A
  * dictionary only grows. When they take too much in all, later searches start new ones. Any thread may call.
  */
-final class Dictionaries {
+final class TermDictionaries {
     static final int TERM_BYTES = 160;
 
     private final long mostBytes;
-    private final Map<String, Dictionary> byField = new ConcurrentHashMap<>();
+    private final Map<String, TermDictionary> byField = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicLong serials = new AtomicLong();
 
-    Dictionaries(long mostBytes) {
+    TermDictionaries(long mostBytes) {
         this.mostBytes = mostBytes;
     }
 
-    Dictionary of(String field) {
+    TermDictionary of(String field) {
         return byField.computeIfAbsent(field, first -> {
             bytes.addAndGet(TERM_BYTES + 2L * field.length());
-            return new Dictionary();
+            return new TermDictionary();
         });
     }
 
     private record Numbering(long dictionary) {}
 
     /** The terms of one field. Common ones are met first, so their numbers are low and their counts lie together. */
-    final class Dictionary {
+    final class TermDictionary {
         private final Numbering numbering = new Numbering(serials.incrementAndGet());
         private final Map<Key, Integer> ids = new ConcurrentHashMap<>();
         private volatile Key[] keys = new Key[1];
