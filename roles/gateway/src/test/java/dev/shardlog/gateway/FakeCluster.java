@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,10 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     final Map<Integer, List<LogRecord>> logs = new TreeMap<>();
     final Map<String, Condition> conditions = new TreeMap<>();
     final Set<String> failingTrials = new TreeSet<>();
+
+    /** Writers that reach no backend, and lose their shards to writer-1 while their trial waits. */
+    final Set<String> stranded = new HashSet<>();
+
     final Set<String> silent = new TreeSet<>();
     final Map<Address, String> metadataWaits = new LinkedHashMap<>();
     final Deque<Runnable> beforeCommits = new ArrayDeque<>();
@@ -297,11 +302,21 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     @Override
     public CompletableFuture<Preflight.Passed> tryBackend(Address writer, String backend, Duration limit) {
         return later(!silent.contains(writer.host()), () -> {
-            if (failingTrials.contains(writer.host())) {
-                throw Failure.unknown("the trial timed out");
-            }
-            return new Preflight.Passed(trialMicros);
-        });
+                    if (stranded.contains(writer.host())) {
+                        apply(new MemberCommand.Assign(state.shards().stream()
+                                .filter(shard -> shard.owner().equals(writer.host()))
+                                .map(shard -> new MemberCommand.Assign.Move(
+                                        shard.number(), shard.chain().epoch(), "writer-1"))
+                                .toList()));
+                    }
+                    if (failingTrials.contains(writer.host())) {
+                        throw Failure.unknown("the trial timed out");
+                    }
+                    return new Preflight.Passed(trialMicros);
+                })
+                .thenCompose(passed -> stranded.contains(writer.host())
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(passed));
     }
 
     @Override

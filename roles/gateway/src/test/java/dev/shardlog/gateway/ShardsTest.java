@@ -148,6 +148,12 @@ class ShardsTest {
     }
 
     @Test
+    void anOrderDoesNotWaitForAWriterThatLosesItsShards() {
+        served.change(cluster -> cluster.stranded.add("writer-2"));
+        assertThat(order("{'to': 'objects'}").status()).isEqualTo(202);
+    }
+
+    @Test
     void everyWriterThatAnswersMustPassUnlessItIsABackOut() {
         served.change(cluster -> {
             cluster.silent.add("writer-1");
