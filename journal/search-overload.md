@@ -32,5 +32,12 @@ p99 at 38 ms, from 39. Linux compares the niceness of threads only within a sess
 with no fault, 58 with an indexer frozen and 95 with a zone's indexers frozen, but 3,510 after an indexer was killed and came back empty. The replica was expected to be the cause. A trace showed that
 its gateway was: it answered probes, and took seconds for reads. So the Java client now avoids a node with many unanswered reads, and repeats a slow one.
 
+**On real processes**, once each, at a3ca1610 and on a machine with a load average of 40 to 90:
+
+| Scenario | Result |
+|---|---|
+| `search-overload.json`, at 6,000 searches a second | 3,300 were served each second, and the p99 of a refusal was 9 ms. Text showed within 564 ms, and a new price within 127, which misses the check of 100. The best goodput was not measured, and the file now offers 10,000 |
+| `search-flood.json` | Nothing failed, but the others' p99 rose from 25 to 86 ms, which misses the aim of doubling at most. Acknowledgements of writes slowed as much, so the flood's 24 lanes had filled the machine. They were then halved, and that is not measured |
+
 Each of these was taken out, and a test then failed: the gateway's refusals, queues by token, the choice by zone, the check of a fetched source, the gap between reads of the metadata, and
 the client's hedge for a stalled node.

@@ -143,7 +143,7 @@ final class SearchWorkers {
             loop.execute(() -> late.completeExceptionally(Load.refusal()));
         }
         boolean yields = queue.load().standing() || queue.costly || indexingIsBehind.getAsBoolean();
-        if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 4))) {
+        if (queue.waiting.isEmpty() || (queue.costly && queue.running >= Math.max(1, count / 8))) {
             return null;
         }
         if (!yields && !idle.isEmpty()) {
