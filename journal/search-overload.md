@@ -30,7 +30,8 @@ p99 at 38 ms, from 39. Linux compares the niceness of threads only within a sess
 
 **Faults.** `search-faults.json` at 2,000 queries a second, once, with a load average of about 60 on 32 cores, at 2321e674: no query failed. The worst second's p99 was 70 ms
 with no fault, 58 with an indexer frozen and 95 with a zone's indexers frozen, but 3,510 after an indexer was killed and came back empty. The replica was expected to be the cause. A trace showed that
-its gateway was: it answered probes, and took seconds for reads. So the Java client now avoids a node with many unanswered reads, and repeats a slow one.
+its gateway was: it answered probes, and took seconds for reads. So the Java client now avoids a node with many unanswered reads, and repeats a slow one. With that (a3ca1610), on a quieter
+machine, the four figures were 22, 28, 94 and 60 ms.
 
 **On real processes**, once each, at a3ca1610 and on a machine with a load average of 40 to 90:
 
