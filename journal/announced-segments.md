@@ -18,7 +18,7 @@ Only the last was built. A takeover announces only when it has run for 150 ms, s
 
 ## Evidence
 
-`TakeoverTest` holds both for 3 s and waits under 4 s, on each backend. Spin finds no violation in 527,291 and 336,819 states, and finds one
+`TakeoverTest` holds both for 3 s and waits under 4 s on each backend, and 6.7 s with no announcement. Spin finds no violation in 527,291 and 336,819 states, and finds one
 with each of five guards removed. A new fault of the random runs deposes owners between their announcement and their link. 250 seeds pass with it. With
 adoption taken out, 5 of 40 fail, and so does `writesInAnAnnouncedSegmentOutliveAnOwnerWhoseLinkNeverCommits`.
 

@@ -48,4 +48,5 @@ A zone takes a writer and its service together, and the takeover waited for the 
 
 An hour in which every process is paused for up to 250 ms, about once a second, moved no shard. Nor did 200 s of real processes at a load of 80 to 120 on 32 cores, apart from the injected faults. At a load near 190, one writer lost 46 shards.
 
-`StallTest` fails with any of these taken out: the handover, the detour, the rule for slow backends, and the balancer's pace.
+`StallTest` fails with any of these taken out: the handover, the detour, the rule for slow backends, the growth of its limit, and the balancer's pace and its test of fitness.
+It does not fail without the patience for a writer's first contact with a backend.
