@@ -39,7 +39,8 @@ New text has to be in it, or a follower could neither answer a get nor take over
 | Bytes to a follower, without segments | About 14 MB/s | The same | 10.3 MB/s |
 | A new price is searchable, p99 | 1,022 ms | 664 ms | 507 ms |
 
-All three runs had stalls and changes of leader, which we did not trace; they were gone after the store's next changes and the mend below. The small load above had none:
+All three runs had stalls and changes of leader, which we did not trace. The relayed run was repeated at c2070e39, at a load average of about 30: a new price took 32 ms and
+text 648 ms, with one change of leader. The small load above had no change:
 
 | 8,000 writes a second | Log | Stream |
 |---|---|---|
@@ -68,10 +69,23 @@ of 40 writers would answer some 7,500 polls and send 78 MB a second from the loo
 - **A new copy served too early.** It counted as caught up once it had the writes from before its start, however far the log had gone on. `LagTest` has it 10 s behind (5934eafd).
 - A load at full speed makes every leader late, so each copy leads once before all are slow. In the small run each follower inverted about 30,000 of the 100,000 products.
 
+## A leader fails
+
+Three copies, 6,000 writes a second, at e7fda1a0. No query failed, and every promise held.
+
+| The leader is | Text, worst second's p99 | A new price, p99 | Queries, worst second's p99 |
+|---|---|---|---|
+| Well | 360 ms | 19 ms | 25 ms |
+| Frozen for 5 s | 495 ms | 29 ms | 33 ms |
+| Killed, and back in 2 s with an empty disk | 898 ms | 133 ms | 131 ms |
+
 ## Snapshots
 
 400,000 products, 8,000 writes a second, a retention of 60 s, at 0817e25c: about the ratio of writes to documents of a full-size partition. The first snapshot was 599 MB, and the next three
-were 147, 119 and 213 MB, for about 250 MB of writes each: **0.65 bytes for each byte.** `bench` reported 1.03, since the first snapshot, of the preload, fell within the load.
+were 147, 119 and 213 MB, for about 250 MB of writes each: **0.68 bytes for each byte.** `bench` reported 1.03, since the first snapshot, of the preload, fell within the load.
+
+That did not repeat. At e7fda1a0 the first was 645 MB and the next three 686, 143 and 141: **1.2 bytes for each byte,** and 1.53 by `bench`. The second sent the whole partition again, presumably
+after one merge of all that the preload had left. How often that happens over hours is not measured, so under 1 is shown only between such merges.
 
 Only copies of one zone share segments, so a successor in another zone still uploads everything once. Sharing through the bucket would end that, and was not tried.
 

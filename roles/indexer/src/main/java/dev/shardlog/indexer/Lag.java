@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.HashMap;

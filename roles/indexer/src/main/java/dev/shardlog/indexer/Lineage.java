@@ -1,6 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.segments.Positions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.Arrays;

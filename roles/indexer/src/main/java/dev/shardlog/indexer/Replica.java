@@ -9,6 +9,7 @@ import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.indexer.segments.Duties;
 import dev.shardlog.indexer.segments.Indexing;
 import dev.shardlog.indexer.segments.LocalCopy;
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;

@@ -7,6 +7,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.store.IndexStore;
+import dev.shardlog.indexer.segments.Positions;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;

@@ -3,7 +3,6 @@ package dev.shardlog.indexer.segments;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.index.store.StoredSegment;
-import dev.shardlog.indexer.Positions;
 import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Fitness;
 import dev.shardlog.indexer.segments.SegmentMessages.Status;

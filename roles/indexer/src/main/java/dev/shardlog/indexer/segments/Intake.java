@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.index.store.StoredSegment;
-import dev.shardlog.indexer.Positions;
 import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
 import dev.shardlog.runtime.Failure;

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer.segments;
 
-import dev.shardlog.indexer.Positions;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;

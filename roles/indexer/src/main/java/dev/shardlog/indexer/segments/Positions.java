@@ -1,4 +1,4 @@
-package dev.shardlog.indexer;
+package dev.shardlog.indexer.segments;
 
 /** Compares positions of a partition's shards, slot by slot. */
 public final class Positions {
