@@ -52,7 +52,9 @@ sends the backlog again; the test takes 10 s. A fixed 500 ms for the services' n
 With its fix taken out: `CatchUpTest` (no windows); `WindowTest` (release without the watermark, no read-back, no bridging, no standby, one queue for all reads);
 `PlacementTest` (no patience; a fixed timeout for seals that are passed on); `BrokerOverloadTest` (a fixed gap); `VerdictTest` (unread writes called lost).
 
-## Not shown
+## The whole scenario
 
-No run of the whole `catching-up.json` has passed. Two later ones at 4,096 shards kept every promise about the data, but ran at a load of 100 to 140, with the generator late, so their times say nothing.
+With 256 shards it passed in its one run (`aee1e39f`, load 13 to 30): caught up in 9.2 s, a longest wait of 783 ms, and a p99 of 296 ms against a limit of 300.
+
+With 4,096 it has not passed. Two later runs kept every promise about the data, but ran at a load of 100 to 140, with the generator late, so their times say nothing.
 The 35 s above may be real: a reader with 48 reads in flight asks each service for about 200 ranges at once, and the queue was 128 wide. It is now 256, unmeasured.
