@@ -100,6 +100,7 @@ public final class Host {
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self),
                     loop,
+                    metadata(),
                     node.credentials().tls(),
                     node.diskMonitor());
         }

@@ -1,6 +1,7 @@
 package dev.shardlog.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.host.Tls;
 import dev.shardlog.node.disk.DiskMonitor;
 import dev.shardlog.runtime.Condition;
@@ -21,14 +22,14 @@ final class ProcessFigures {
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Presence presence;
-    private final Loop loop;
+    private final Metadata metadata;
     private final Tls tls;
     private final DiskMonitor disk;
     private Condition condition = Condition.STARTING;
     private long cpuMicros;
 
-    private ProcessFigures(Loop loop, Presence presence, Tls tls, DiskMonitor disk) {
-        this.loop = loop;
+    private ProcessFigures(Loop loop, Metadata metadata, Presence presence, Tls tls, DiskMonitor disk) {
+        this.metadata = metadata;
         this.disk = disk;
         this.tls = tls;
         this.presence = presence;
@@ -38,8 +39,8 @@ final class ProcessFigures {
         });
     }
 
-    static Presence addTo(Presence presence, Loop loop, Tls tls, DiskMonitor disk) {
-        return presence.reportingTo(new ProcessFigures(loop, presence, tls, disk)::report);
+    static Presence addTo(Presence presence, Loop loop, Metadata metadata, Tls tls, DiskMonitor disk) {
+        return presence.reportingTo(new ProcessFigures(loop, metadata, presence, tls, disk)::report);
     }
 
     private void report(Condition now) {
@@ -49,7 +50,7 @@ final class ProcessFigures {
         List<String> problems = new ArrayList<>(disk.problems());
         tls.expiry().ifPresent(end -> {
             figures.put("certificate_expires_s", end.getEpochSecond());
-            if (end.isBefore(Instant.EPOCH.plus(loop.wallMicros(), ChronoUnit.MICROS))) {
+            if (end.isBefore(Instant.EPOCH.plus(metadata.nowMicros(), ChronoUnit.MICROS))) {
                 figures.put(Condition.CERTIFICATE_ENDED, 1L);
                 problems.add("its certificate ended at " + end + ", so no new connection to it or from it can be made");
             }
