@@ -67,11 +67,20 @@ public final class Cut {
         return cut;
     }
 
-    /** Whether a patch that fits the mapping would bring any text. */
+    /** Whether a patch that fits the mapping would bring any text, or the placeholder's byte, which a name may spell as an escape. */
     static boolean hasText(Mapping mapping, byte[] patch) {
         boolean[] found = {JsonSpans.indexOf(patch, 0, MARK) >= 0};
-        JsonSpans.forEachScalar(
-                patch, (path, start, end) -> found[0] |= isText(mapping.fields().get(path), end - start));
+        JsonSpans.forEachScalar(patch, new JsonSpans.ScalarReader() {
+            @Override
+            public void read(String path, int start, int end) {
+                found[0] |= isText(mapping.fields().get(path), end - start);
+            }
+
+            @Override
+            public void name(String name) {
+                found[0] |= name.indexOf(MARK) >= 0;
+            }
+        });
         return found[0];
     }
 

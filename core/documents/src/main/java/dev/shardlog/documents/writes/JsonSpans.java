@@ -42,6 +42,9 @@ final class JsonSpans {
     /** Takes a string, a number or a boolean, with the dotted path of its field. */
     interface ScalarReader {
         void read(String path, int start, int end);
+
+        /** Hears each name as it is decoded, even one that has no scalar. */
+        default void name(String name) {}
     }
 
     /** In order, at any depth. */
@@ -64,6 +67,7 @@ final class JsonSpans {
             int start = at - 1;
             skipRestOfString();
             String name = nameOf(bytes, start, at);
+            reader.name(name);
             skipPast(':');
             scalarsOfValue(prefix.isEmpty() ? name : prefix + name, reader);
         }
