@@ -216,6 +216,13 @@ class Clients:
             )
         return None
 
+    def layout(self, wanted=None):
+        """`wanted` has the numbers that were set, if the change has ended."""
+        result = self.api.attempt("GET", "/_cluster/status")
+        if layout := result["body"].get("layout"):
+            return self.history.add("layout", partitions=layout["partitions"], next=layout["next"], wanted=wanted)
+        return None
+
     def commit(self, name):
         positions = dict(enumerate(self.positions[name]))
         self.history.add("commit", reader=name, positions=list(positions.values()))

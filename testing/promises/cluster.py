@@ -1,5 +1,6 @@
 """A cluster made with `shardlog init`, whose nodes are started with `shardlog run`, each on a host of its own."""
 
+import contextlib
 import glob
 import http.client
 import os
@@ -55,13 +56,18 @@ class Cluster:
         launcher="./shardlog",
         latency="local",
         tls=False,
+        indexer_zones=3,
     ):
         self.folder, self.history, self.shards, self.clocks = folder, history, shards, clocks
         self.launcher = str(Path(launcher).resolve())
         self.network, self.nodes, self.retired = Network(), {}, []
         self.retiring = threading.Lock()
         history.add("cluster", shards=shards, retention=retention, latency=latency, tls=tls)
-        hosts = [(role, f"z{n % 3 + 1}") for role, count in (SHAPE | (shape or {})).items() for n in range(count)]
+        hosts = [
+            (role, f"z{n % (indexer_zones if role == 'indexer' else 3) + 1}")
+            for role, count in (SHAPE | (shape or {})).items()
+            for n in range(count)
+        ]
         folder.mkdir(parents=True)
         (folder / "hosts.yaml").write_text(
             f"options: {{shards: {shards}, port: {PORT}, retention: {retention}s, tls: {str(tls).lower()},"
@@ -226,6 +232,16 @@ class Cluster:
             self.kill(node)
             self.nodes = {name: other for name, other in self.nodes.items() if other is not node}
             self.retired.append(node)
+
+    def windows(self):
+        """The keys of the object log's windows, from the headers of the object store's larger files."""
+        keys = set()
+        for path in (path for node in self.of("object-store") for path in node.data.glob("state/*.object")):
+            with contextlib.suppress(FileNotFoundError):
+                if path.stat().st_size > 200_000:
+                    with open(path, "rb") as file:
+                        keys.update(re.findall(rb"shared/[^/]+/w-[0-9a-f]+", file.read(512)))
+        return keys
 
     def connection_to(self, node, timeout):
         port = int(re.search(r"^http_port: (\d+)", (node.home / "node.yaml").read_text(), re.M)[1])

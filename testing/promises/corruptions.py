@@ -4,7 +4,10 @@ import copy
 import json
 
 import faults
+import log_scenarios
 import scenarios
+import shop_corruptions
+import tier_scenarios
 from judge import judge
 
 
@@ -415,6 +418,7 @@ EXPECTED = {
     removal_loses_history: "no order costs a copy",
     removed_node_has_a_shard: "no order costs a copy",
     green_with_a_dead_node: "health is true",
+    **shop_corruptions.EXPECTED,
 }
 
 
@@ -427,6 +431,8 @@ def sample(trial):
         trial.rest(2)
     trial.rest(12)
     trial.await_green("after the crash")
+    tier_scenarios.change_calmly(trial, 3, 2)
+    log_scenarios.write_through(trial, cluster.gateways())
     scenarios.remove_together(trial, [cluster["writer-3"], cluster["coordinator-2"]], mishaps=0)
     trial.finish()
 

@@ -78,6 +78,24 @@ def crash(trial, node=None):
             trial.cluster.start(node)
 
 
+def isolate(trial, node):
+    return partition(trial, (f"isolate {node}", [("cut", [node], trial.cluster.of(), True)]))
+
+
+@contextlib.contextmanager
+def empty_disk(trial, node):
+    with trial.fault(f"empty disk: {node}"), crash(trial, node):
+        trial.cluster.wipe(node)
+        yield
+
+
+@contextlib.contextmanager
+def old_disk(trial, node):
+    with trial.fault(f"old disk: {node}"), crash(trial, node):
+        trial.cluster.restore(node)
+        yield
+
+
 @contextlib.contextmanager
 def pause(trial, node=None):
     node = node or any_node(trial)
@@ -108,8 +126,8 @@ def _flicker(stop, go, stopped_s, going_s):
 
 
 @contextlib.contextmanager
-def slow_node(trial):
-    node, stopped = any_node(trial), trial.random.choice([0.1, 0.3, 0.55, 0.9])
+def slow_node(trial, node=None):
+    node, stopped = node or any_node(trial), trial.random.choice([0.1, 0.3, 0.55, 0.9])
     with (
         trial.fault(f"slow node: {node} runs 30 ms in every {stopped} s"),
         _flicker(lambda: trial.cluster.pause(node), lambda: trial.cluster.resume(node), stopped, 0.03),

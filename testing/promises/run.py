@@ -22,9 +22,11 @@ from collections import Counter
 from pathlib import Path
 
 import corruptions
+import log_scenarios
 import recorder
 import reproductions
 import scenarios
+import tier_scenarios
 from judge import judge
 from trial import GaveUp, Trial
 
@@ -44,6 +46,10 @@ SCENARIOS = {
         scenarios.clocks,
         scenarios.fleets,
         scenarios.damage,
+        tier_scenarios.layouts,
+        tier_scenarios.followers,
+        log_scenarios.windows,
+        log_scenarios.cut_writers,
         corruptions.sample,
         *reproductions.ALL,
     )
@@ -61,6 +67,7 @@ def report(events, title, folder=None):
         "checked": {name: count for name, count in checker.counts.items() if count},
         "faults": injected,
         "slowest answer": round(checker.slowest, 2),
+        "slowest write to every shard": round(max((e["took"] for e in checker.events["everywhere"]), default=0), 2),
         "longest wait for green": round(max(recoveries, default=0), 1),
         "longest wait after healing": round(max((wait["after_healing"] for wait in checker.waits), default=0), 1),
     }

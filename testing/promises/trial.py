@@ -119,13 +119,26 @@ class Trial:
                 ),
                 40,
             )
+        self.look_at_shop()
         self.eventually("the rejections are listed", lambda: self.clients.rejections() != 200, 40)
         self.shards()
         self.api.insist("POST", "/g/_refresh")
         self.history.add("count", index="g", count=self.api.insist("GET", "/g/_count")["body"].get("count"))
+        self.clients.layout()
         for shard in range(self.cluster.shards):
             body = self.api.insist("GET", f"/_log/shards/{shard}/_digest", timeout=15)["body"]
             self.history.add("digest", shard=shard, agree=body.get("agree"), replicas=body.get("replicas", []))
+
+    def look_at_shop(self):
+        """Nothing changes now, so each search has one right answer, whichever replicas give it."""
+        self.clients.shop.refresh()
+        for node in self.cluster.gateways() * 10:
+            self.clients.shop.browse(node)
+
+    def figures(self, name):
+        """That figure of each node that is up and has it."""
+        nodes = self.api.insist("GET", "/_cluster/status", within=10, timeout=2)["body"].get("nodes", [])
+        return {n["name"]: n["figures"][name] for n in nodes if n["liveness"] == "up" and name in n["figures"]}
 
     def look_at_orders(self):
         clients = self.clients

@@ -10,6 +10,7 @@ from functools import partial
 
 from clients import KEYS, MAPPING, Clients, brief
 from recorder import TRANSIENT, now
+from shop import CHANGING, SHOP_MAPPING, Shop
 
 ALIASED_KEYS = 12
 
@@ -28,13 +29,19 @@ class Workload(Clients):
         ids = [f"p{n}" for n in range(20 * self.shards)]
         acks = self.finish_append(self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in ids]))["acks"]
         probes = {ack["shard"]: id_ for ack, id_ in zip(acks, ids)}
+        self.probe_ids, self.shop = list(probes.values()), Shop(self)
+        self.api.insist("PUT", "/s", SHOP_MAPPING)
+        self.finish_append(self.new_append(self.producer(), 1, "s", self.shop.catalog()))
         self.switching.set()
         for job in (
             [self._appender() for _ in range(4)]
             + [self._prober(shard, id_) for shard, id_ in probes.items()]
             + [self._documents() for _ in range(6)]
             + [self._getter() for _ in range(3)]
+            + [self._shopkeeper() for _ in range(3)]
+            + [self._once_upgraded(self._shopper()) for _ in range(3)]
             + [
+                self._refresher(),
                 self._bulky(),
                 self._resender(),
                 self._searcher(),
@@ -58,6 +65,7 @@ class Workload(Clients):
             self._watcher(self.chains),
             self._watcher(self.health),
             self._watcher(self.audit),
+            self._watcher(self.layout),
             self._committer(),
             self._stalls(),
             self._cpu(),
@@ -138,6 +146,28 @@ class Workload(Clients):
     def _prober(self, shard, id_):
         self.history.add("probe", shard=shard, id=id_)
         return self._produce("p", lambda: [self._upsert(id_)], 0.1)
+
+    def write_everywhere(self, node):
+        """Sends one gateway a write for each shard, again and again for up to 10 s."""
+        op = self.new_append(self.producer(), 1, "p", [self._upsert(id_) for id_ in self.probe_ids])
+        began = now()
+        while (tried := self.try_append(op, node))["status"] in TRANSIENT and now() < began + 10:
+            time.sleep(0.03)
+        self.history.add("everywhere", **tried | {"t0": began, "took": tried["t1"] - began})
+
+    def _shopkeeper(self):
+        return self._produce("s", lambda: [self.shop.change() for _ in range(random.randint(1, 8))], 0.04)
+
+    def _shopper(self):
+        while True:
+            self.shop.browse()
+            self.get("s", f"k{random.randrange(CHANGING)}")
+            yield 0.08
+
+    def _refresher(self):
+        while True:
+            self.shop.refresh()
+            yield random.uniform(0.1, 1.5)
 
     def _random_action(self):
         if random.random() < 0.15:

@@ -4,7 +4,7 @@ The log that consumers read is the witness. It must hold each write once and agr
 OpenSearch's rules must then explain every answer, get and search, which shows that they are linearizable.
 """
 
-from judge import documents, operations, timing
+from judge import documents, operations, searches, timing
 from judge.witness import Witness
 
 CHECKS = (
@@ -13,6 +13,9 @@ CHECKS = (
     documents.check_rejections,
     documents.check_deleted_index,
     documents.check_alias,
+    searches.check_searches,
+    searches.check_layouts,
+    searches.check_calm,
     operations.check_chains,
     operations.check_audits,
     operations.check_departures,
@@ -20,6 +23,7 @@ CHECKS = (
     operations.check_ends,
     timing.check_answer_times,
     timing.check_holds,
+    timing.check_progress,
     timing.measure_waits,
 )
 

@@ -37,6 +37,14 @@ def check_holds(run):
                 require_within(run, tried, most, "an answer when the hold ends")
 
 
+def check_progress(run):
+    """A writer that is cut off loses its shards within a second, or is reached through another, while the cut lasts."""
+    for write in run.events["everywhere"]:
+        run.counts["writes to every shard"] += 1
+        run.require(write["status"] == 200, "shards take writes", lambda: f"{write}")
+        require_within(run, write, ANSWER_LIMIT, "shards take writes")
+
+
 def require_within(run, tried, limit, promise):
     """Returns how long the node took, or 0 if it did not run throughout, which the promise takes."""
     own = [event for event in run.events["node"] if event["node"] == tried["node"]]

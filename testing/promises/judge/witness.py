@@ -38,7 +38,7 @@ class Sent:
 
 def is_replayed(index):
     """The indexes whose every state the log decides. Those named x0, x1 and so on are the alias's."""
-    return index in ("a", "d", "e", "r") or (index or "").startswith("x")
+    return index in ("a", "d", "e", "r", "s") or (index or "").startswith("x")
 
 
 def generation_of(index):
