@@ -122,12 +122,15 @@ final class Applier {
                 break;
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
+            List<LogRecord> records;
             try {
-                failed += apply(effects.of(notes.get(work.slot())), work, proposes, run.outcomes());
+                records = work.slice().records().get();
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());
+                continue;
             }
+            failed += apply(effects.of(notes.get(work.slot())), work, records, proposes, run.outcomes());
             if (!run.outcomes().isEmpty()) {
                 runs.add(run);
                 writes += run.outcomes().size();
@@ -173,9 +176,8 @@ final class Applier {
         });
     }
 
-    private int apply(Effects.ShardEffects effects, Work work, boolean proposes, List<Outcome> outcomes)
+    private int apply(Effects.ShardEffects effects, Work work, List<LogRecord> records, boolean proposes, List<Outcome> outcomes)
             throws IOException {
-        List<LogRecord> records = work.slice().records().get();
         int slot = work.slot();
         int shard = partition.shards().get(slot);
         int failed = 0;

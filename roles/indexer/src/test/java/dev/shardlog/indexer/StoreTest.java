@@ -1,11 +1,18 @@
 package dev.shardlog.indexer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.writes.Conditions;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -35,5 +42,31 @@ class StoreTest {
         assertThatThrownBy(applier::capture).isInstanceOf(IOException.class);
         assertThatThrownBy(() -> applier.get(rig.state, 0, "shop", "lamp")).isInstanceOf(IOException.class);
         store.close();
+    }
+
+    /** Only a page that cannot be decoded is read again. This write has changed its row by the time that its column fails. */
+    @Test
+    void aWriteThatFailsInTheStoreIsNotAppliedAgain() throws IOException {
+        Rig rig = new Rig(1, 1, 1);
+        Mappings mappings = new Mappings();
+        rig.commit(mappings.extend(
+                rig.state, "shop", DocumentWalker.check(new Mapping("shop", 0, Map.of()), bytes("{\"a.n\":1}"), 0)));
+        IndexStore store = Stores.open(rig, new ByteBuffersDirectory(), 10);
+        Applier applier = new Applier(rig.state.layout().partitions().getFirst(), store, mappings);
+        Document misfit = new Document("lamp", 1, 0, bytes("{\"a.n\":\"no number\"}"));
+        store.documents().put(0, mappings.find(rig.state, "shop"), "lamp", misfit);
+        Stores.refresh(store, applier, rig);
+        byte[] conditions = new Conditions(Conditions.Check.NONE, 0, 0, 0).encode();
+        Write set = new Write(Op.SET, "shop", "lamp", bytes("{\"a\":{\"n\":2}}"), conditions);
+        List<Applier.Work> works = List.of(
+                new Applier.Work(0, new LogSource.Slice(1, () -> List.of(new LogRecord(0, 0, set))), Long.MAX_VALUE));
+
+        assertThatThrownBy(() -> applier.apply(rig.state, works, false)).isInstanceOf(Failure.class);
+        assertThatThrownBy(applier::capture).isInstanceOf(IOException.class);
+        store.close();
+    }
+
+    private static byte[] bytes(String json) {
+        return json.getBytes(UTF_8);
     }
 }
