@@ -36,9 +36,10 @@ final class FieldMemory {
                 .sum();
     }
 
-    /** Whether some batch waits. */
+    /** Whether some batch waits, or segments that other copies have built take more than this node's own and a merge's result could. */
     boolean isShort() {
-        return shares.stream().anyMatch(share -> share.refusals > 0);
+        return shares.stream().anyMatch(share -> share.refusals > 0)
+                || fieldsInSegments() * BYTES_IN_SEGMENT > segmentBytes + mostFieldsInMerge() * BYTES_IN_SEGMENT;
     }
 
     /** While nothing is written or can be merged, a batch may borrow that room until it is a segment. */

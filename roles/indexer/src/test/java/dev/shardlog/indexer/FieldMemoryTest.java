@@ -55,6 +55,28 @@ class FieldMemoryTest {
     }
 
     @Test
+    void aFollowerTakesNoMoreFieldsThanItsOwnHeapHolds() {
+        Rig rig = new Rig(1, 1, 2);
+        rig.tuning = tuning(1 << 30);
+        rig.startAll();
+        rig.world.runFor(Duration.ofSeconds(5));
+        String follower = rig.conditions.get("indexer-1").figures().get("partitions_led") == 0 ? "indexer-1" : "indexer-2";
+        rig.tuning = tuning(LITTLE_BYTES);
+        rig.restart(follower, rig.disks.get(follower));
+        rig.awaitReady();
+        for (int index = 0; index < 80; index += 5) {
+            rig.appendAll(writes(index, index + 5, "a", 50));
+            rig.world.runFor(Duration.ofSeconds(2));
+            assertThat(rig.conditions.get(follower).figures().get("segment_fields"))
+                    .isLessThan(MOST_FIELDS * 3 / 2);
+        }
+        rig.world.runFor(Duration.ofSeconds(20));
+        assertThat(rig.conditions.get(follower).figures().get("documents_taken")).isPositive();
+        assertThat(rig.conditions.get(follower).problems()).anyMatch(problem -> problem.contains("waits for memory"));
+        assertThat(rig.count("t-*", ALL)).isEqualTo(80);
+    }
+
+    @Test
     void aBatchEndsWhenItHasManyFieldsHoweverFewBytes() {
         Rig rig = start(1, 100_000_000);
         rig.appendAll(writes(0, 100, "a", 300));
