@@ -176,7 +176,8 @@ final class Applier {
         });
     }
 
-    private int apply(Effects.ShardEffects effects, Work work, List<LogRecord> records, boolean proposes, List<Outcome> outcomes)
+    private int apply(
+            Effects.ShardEffects effects, Work work, List<LogRecord> records, boolean proposes, List<Outcome> outcomes)
             throws IOException {
         int slot = work.slot();
         int shard = partition.shards().get(slot);

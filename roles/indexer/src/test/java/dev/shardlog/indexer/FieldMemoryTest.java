@@ -60,7 +60,8 @@ class FieldMemoryTest {
         rig.tuning = tuning(1 << 30);
         rig.startAll();
         rig.world.runFor(Duration.ofSeconds(5));
-        String follower = rig.conditions.get("indexer-1").figures().get("partitions_led") == 0 ? "indexer-1" : "indexer-2";
+        String follower =
+                rig.conditions.get("indexer-1").figures().get("partitions_led") == 0 ? "indexer-1" : "indexer-2";
         rig.tuning = tuning(LITTLE_BYTES);
         rig.restart(follower, rig.disks.get(follower));
         rig.awaitReady();
@@ -71,7 +72,8 @@ class FieldMemoryTest {
                     .isLessThan(MOST_FIELDS * 3 / 2);
         }
         rig.world.runFor(Duration.ofSeconds(20));
-        assertThat(rig.conditions.get(follower).figures().get("documents_taken")).isPositive();
+        assertThat(rig.conditions.get(follower).figures().get("documents_taken"))
+                .isPositive();
         assertThat(rig.conditions.get(follower).problems()).anyMatch(problem -> problem.contains("waits for memory"));
         assertThat(rig.count("t-*", ALL)).isEqualTo(80);
     }

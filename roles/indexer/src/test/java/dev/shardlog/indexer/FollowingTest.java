@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.indexer.segments.SegmentMessages;
@@ -22,8 +23,10 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Four copies of one partition, while a write arrives every 10 ms. Times are simulated. */
 class FollowingTest {
@@ -35,6 +38,7 @@ class FollowingTest {
     private Rig rig;
     private SimNode probe;
     private boolean writing = true;
+    private boolean scoresAreExact = true;
 
     /** Copies save their notes of rejections at different times, so each inverts those for itself. */
     private boolean rejections = true;
@@ -138,6 +142,14 @@ class FollowingTest {
             others.lift();
         }
         assertThat(answers.getFirst().at("/0/hits")).isNotEmpty();
+        if (!scoresAreExact) {
+            double best = answers.getFirst().at("/0/max_score").asDouble();
+            for (JsonNode answer : answers) {
+                assertThat(answer.at("/0/max_score").asDouble()).isCloseTo(best, withinPercentage(0.1));
+                ((ObjectNode) answer.get(0)).remove("max_score");
+                answer.at("/0/hits").forEach(hit -> ((ObjectNode) hit).remove("_score"));
+            }
+        }
         assertThat(answers).containsOnly(answers.getFirst());
         rig.assertAgreesWithModel("shop");
     }
@@ -161,15 +173,16 @@ class FollowingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void followersKeepTakingSegmentsWhileALoadFillsTheirBuffers(long seed) {
+    @CsvSource({"1, 2000", "2, 2000", "3, 2000", "1, 3000", "2, 3000", "3, 3000"})
+    void followersKeepTakingSegmentsWhileALoadFillsTheirBuffers(long seed, long documents) {
         rig = new Rig(seed, 3, 4, 4, 1);
         rig.tuning = new IndexerTuning(Duration.ofMillis(200), 16 << 10, 200_000, 2, 64 << 10);
         rig.startAll().create("shop", Model.PROPERTIES);
         run(1);
         ALL.forEach(name -> rig.slowLanes.put(name, "invert"));
         // Beyond 2,048 documents, a segment's statistics for scores are estimates.
-        for (int id = 0; id < 2000; id++) {
+        scoresAreExact = documents <= 2048;
+        for (int id = 0; id < documents; id++) {
             rig.append(Write.upsert("shop", "id-" + id, "{\"title\":\"oak " + id + "\"}"));
         }
         run(3);
@@ -181,7 +194,7 @@ class FollowingTest {
         assertThat(ALL.stream()
                         .mapToLong(name -> figure(name, "documents_inverted"))
                         .sum())
-                .isBetween(2000L, 3000L);
+                .isBetween(documents, documents * 3 / 2);
         assertAllAgree();
     }
 

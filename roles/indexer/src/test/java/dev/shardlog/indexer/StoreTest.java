@@ -58,8 +58,8 @@ class StoreTest {
         Stores.refresh(store, applier, rig);
         byte[] conditions = new Conditions(Conditions.Check.NONE, 0, 0, 0).encode();
         Write set = new Write(Op.SET, "shop", "lamp", bytes("{\"a\":{\"n\":2}}"), conditions);
-        List<Applier.Work> works = List.of(
-                new Applier.Work(0, new LogSource.Slice(1, () -> List.of(new LogRecord(0, 0, set))), Long.MAX_VALUE));
+        List<Applier.Work> works = List.of(new Applier.Work(
+                0, new LogSource.Slice(1, () -> List.of(new LogRecord(0, 0, set))), Long.MAX_VALUE));
 
         assertThatThrownBy(() -> applier.apply(rig.state, works, false)).isInstanceOf(Failure.class);
         assertThatThrownBy(applier::capture).isInstanceOf(IOException.class);

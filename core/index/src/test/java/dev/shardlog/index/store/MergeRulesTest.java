@@ -1,0 +1,71 @@
+package dev.shardlog.index.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.documents.writes.Document;
+import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.files.PageCache;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.junit.jupiter.api.Test;
+
+class MergeRulesTest {
+    private static final int SEGMENTS = 8;
+
+    @Test
+    void narrowSegmentsAreMergedManyAtATime() throws IOException {
+        assertThat(filled(10, 100_000).nextMerge().build().get().documents()).isEqualTo(SEGMENTS);
+    }
+
+    @Test
+    void wideSegmentsAreMergedTwoAtATime() throws IOException {
+        assertThat(filled(9_000, 100_000).nextMerge().fields()).isBetween(18_000L, 18_100L);
+    }
+
+    @Test
+    void segmentsThatTheHeapCannotMergeStay() throws IOException {
+        assertThat(filled(1_000, 1_500).nextMerge()).isNull();
+    }
+
+    @Test
+    void aMergeWaitsUntilItsCopyMayWriteThatMuch() throws IOException {
+        IndexStore store = filled(10, 100_000);
+
+        assertThat(store.nextMerge(store.tally().bytes() - 1)).isNull();
+        assertThat(store.nextMerge(store.tally().bytes())).isNotNull();
+        assertThat(store.nextMerge()).as("its segments are taken").isNull();
+    }
+
+    /** Each segment is one document with so many fields. */
+    private static IndexStore filled(int fields, long mostFieldsInMerge) throws IOException {
+        Map<String, Field> numbers = IntStream.range(0, fields)
+                .boxed()
+                .collect(Collectors.toMap(n -> "f" + n, n -> Field.of(FieldType.LONG)));
+        Mapping mapping = new Mapping("shop", 1, numbers);
+        byte[] source = numbers.keySet().stream()
+                .map(name -> "\"" + name + "\":1")
+                .collect(Collectors.joining(",", "{", "}"))
+                .getBytes(UTF_8);
+        IndexStore store = IndexStore.open(
+                new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20)),
+                new StoreOptions("test", List.of(0), scope -> mapping, 1, 1 << 20, 1 << 20, mostFieldsInMerge, 100));
+        for (int position = 0; position < SEGMENTS; position++) {
+            long[] applied = {position + 1};
+            String id = "id-" + position;
+            store.documents().put(0, mapping, id, new Document(id, 1, position, source));
+            store.publish(applied);
+            store.install(store.freeze(0).build().get());
+            store.installSome();
+            store.publish(applied);
+        }
+        return store;
+    }
+}
