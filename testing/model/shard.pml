@@ -14,7 +14,7 @@
 
 /* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
  * backend of the FIRST segment and of all LATER ones; ANNOUNCE, if takeovers may announce their first segments, which
- * needs the CONTRACT backend; and any WITHOUT_ switch, which removes a guard. */
+ * needs the CONTRACT backend; WINDOWS, if shared objects give way to windows; and any WITHOUT_ switch, which removes a guard. */
 
 #define PER_OWNER (CUTS + 1)
 #define SEGMENTS (OWNERS * PER_OWNER)
