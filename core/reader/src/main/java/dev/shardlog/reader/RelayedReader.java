@@ -35,6 +35,9 @@ public final class RelayedReader {
     /** For how long a shard is read from its writer after its relay could not help. */
     private static final Duration BYPASS = Duration.ofSeconds(2);
 
+    /** A relay that hears of no writes may be polling a deposed writer, so it is believed only for this long. */
+    private static final Duration LONGEST_QUIET = Duration.ofSeconds(5);
+
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(16);
 
     /** How this node reads a shard. */
@@ -69,6 +72,7 @@ public final class RelayedReader {
 
     private final Set<Integer> hurried = new HashSet<>();
     private final Map<Integer, Long> bypassedNs = new HashMap<>();
+    private final Map<Integer, Long> quietSinceNs = new HashMap<>();
     private long receivedBytes;
 
     public RelayedReader(Loop loop, Network network, TailSource source, Routes routes) {
@@ -181,6 +185,7 @@ public final class RelayedReader {
                 bypass(read);
             } else {
                 receivedBytes += slice.blocks().length;
+                quietSinceNs.remove(read.cursor().shard());
                 finish(read, noted(read.cursor(), page));
             }
         }
@@ -188,8 +193,16 @@ public final class RelayedReader {
         for (int place = 0; place < reads.size(); place++) {
             Read read = reads.get(place);
             if (!handled.contains(place) && relayed.contains(read)) {
-                finish(read, new Page(read.cursor().from(), List.of(), null));
+                heardNothing(read);
             }
+        }
+    }
+
+    private void heardNothing(Read read) {
+        if (loop.hasElapsed(quietSinceNs.computeIfAbsent(read.cursor().shard(), first -> loop.nowNs()), LONGEST_QUIET)) {
+            bypass(read);
+        } else {
+            finish(read, new Page(read.cursor().from(), List.of(), null));
         }
     }
 
@@ -199,6 +212,7 @@ public final class RelayedReader {
     }
 
     private void bypass(Read read) {
+        quietSinceNs.remove(read.cursor().shard());
         bypassedNs.put(read.cursor().shard(), loop.nowNs());
         askWriter(read);
     }

@@ -38,6 +38,8 @@ class RelayedReaderTest {
         long worstDelayNs;
         boolean cutFromWriters;
         boolean reading = true;
+        /** It polls writers that were deposed and do not know it. */
+        boolean stale;
 
         Follower(int number) {
             node = world.start("node-" + number);
@@ -81,7 +83,7 @@ class RelayedReaderTest {
             }
             return node.sleep(POLL.minusNanos(world.nowNs() % POLL.toNanos())).thenApply(woken -> {
                 List<Batch> batches = IntStream.range((int) from / SPAN, writtenNs.size())
-                        .limit(maxBytes / 150)
+                        .limit(stale ? 0 : maxBytes / 150)
                         .mapToObj(number -> batch(shard, (long) number * SPAN))
                         .toList();
                 batchesFromWriters += batches.size();
@@ -206,5 +208,14 @@ class RelayedReaderTest {
         }
 
         assertFresh(followers, 300);
+    }
+
+    @Test
+    void aRelayThatWronglyHearsOfNoWritesHoldsNobodyBackForLong() {
+        start();
+        followers.getFirst().stale = true;
+        world.runFor(Duration.ofSeconds(20));
+
+        assertFresh(followers.subList(1, 4), 5500);
     }
 }
