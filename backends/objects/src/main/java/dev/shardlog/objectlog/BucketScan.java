@@ -11,6 +11,7 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Offload;
+import dev.shardlog.runtime.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +40,7 @@ final class BucketScan {
 
     private final Loop loop;
     private final Registry registry;
+    private final Presence presence;
     private final Offload offload;
     private final BucketQueue store;
     private final Fences fences;
@@ -60,6 +62,7 @@ final class BucketScan {
     BucketScan(ServiceContext context, BucketQueue store, Fences fences, long incarnation) {
         this.loop = context.loop();
         this.registry = context.registry();
+        this.presence = context.presence();
         this.offload = context.offload();
         this.store = store;
         this.fences = fences;
@@ -117,7 +120,7 @@ final class BucketScan {
         return watermark;
     }
 
-    /** It stays within reach of objects that are not listed yet, since readers have no other way to find those. */
+    /** It stays within reach of objects that are not listed yet or could not be read, since nothing else leads to those. */
     CompletableFuture<Done> raiseWatermark() {
         Watermark old = watermark.get();
         long stored = catalog.highestSequence();
@@ -130,10 +133,28 @@ final class BucketScan {
                                 : loadTable(sequence))
                 .thenCompose(unlisted -> watermark.get().sequence() != old.sequence()
                         ? Done.now()
-                        : watermark.raiseTo(
-                                unlisted.isEmpty()
-                                        ? stored + 1
-                                        : Math.min(stored + 1, unlisted.first() + Watermark.STRAGGLERS)));
+                        : watermark.raiseTo(Stream.concat(unlisted.stream(), unreadFrom(old.searchFrom()).stream())
+                                .map(sequence -> sequence + Watermark.STRAGGLERS)
+                                .reduce(stored + 1, Math::min)));
+    }
+
+    /**
+     * The objects that may hold blocks of an open segment, which the watermark could not name. An incarnation's own
+     * service knows all that it has confirmed.
+     */
+    private NavigableSet<Long> unreadFrom(long sequence) {
+        unreadable.keySet().removeIf(catalog::knows);
+        NavigableSet<Long> unread = unreadable.navigableKeySet().tailSet(sequence, true);
+        return unread.isEmpty() || presence.incarnation() == catalog.incarnation() || !hasOpenSegments()
+                ? new TreeSet<>()
+                : unread;
+    }
+
+    private boolean hasOpenSegments() {
+        return registry.follow().get().stream()
+                .filter(segment -> segment.fate() instanceof Fate.Open)
+                .flatMap(segment -> segment.placement().holders().stream())
+                .anyMatch(holder -> holder.incarnation() == catalog.incarnation());
     }
 
     /** Fences the incarnation and finds its objects, once for all its segments. */

@@ -37,15 +37,15 @@ final class Cleaner {
     private final BucketQueue store;
     private final PackSweeper packs;
     private final Compactor compactor;
-    private final BooleanSupplier appendsQueue;
+    private final BooleanSupplier deferred;
     private @Nullable List<Registry.Server> sweptFor;
     private long sweptAtNs;
     private int sweeps;
     private long recordedAtNs;
 
-    /** Compaction pauses while {@code appendsQueue}. */
-    Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier appendsQueue) {
-        this.appendsQueue = appendsQueue;
+    /** Compaction pauses while {@code deferred}. */
+    Cleaner(ServiceContext context, BucketScans surveys, Fetcher fetcher, BooleanSupplier deferred) {
+        this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
         this.surveys = surveys;
@@ -136,7 +136,7 @@ final class Cleaner {
     private void compact() {
         CompletableFuture<Integer> stored = completedFuture(0);
         for (ObjectIndex catalog : surveys.catalogs()) {
-            if (!appendsQueue.getAsBoolean()
+            if (!deferred.getAsBoolean()
                     && !catalog.endedAtNs().isEmpty()
                     && context.looksAfter(catalog.incarnation())) {
                 stored = stored.thenCompose(before -> compactor.round(catalog).thenApply(more -> before + more));

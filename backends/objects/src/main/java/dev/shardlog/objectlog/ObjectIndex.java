@@ -40,6 +40,7 @@ final class ObjectIndex {
     private final NavigableSet<Long> deleted = new TreeSet<>();
 
     private long highestSequence = -1;
+    private long runs;
     private boolean hasNewWindows;
 
     ObjectIndex(long incarnation) {
@@ -79,6 +80,11 @@ final class ObjectIndex {
         return highestSequence;
     }
 
+    /** Those of every copy. */
+    long runs() {
+        return runs;
+    }
+
     StoredObject add(Table table) {
         highestSequence = Math.max(highestSequence, table.sequence());
         if (table.runs().isEmpty()) {
@@ -96,7 +102,9 @@ final class ObjectIndex {
         StoredObject object = ofItsKind.computeIfAbsent(table.sequence(), sequence -> new StoredObject(key, table));
         if (object.neededRuns == 0 || object.missing) {
             object.missing = false;
+            runs -= object.neededRuns;
             Extents.file(table, object, segments);
+            runs += object.neededRuns;
             if (!endedAtNs.isEmpty()) {
                 table.runs().forEach(run -> endedAtNs.remove(run.segment()));
             }
@@ -182,6 +190,7 @@ final class ObjectIndex {
 
     private void released(Extent extent) {
         StoredObject object = extent.object();
+        runs--;
         if (--object.neededRuns > 0) {
             return;
         }

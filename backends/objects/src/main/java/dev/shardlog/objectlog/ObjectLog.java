@@ -70,7 +70,7 @@ public final class ObjectLog {
         network.serve(
                 ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses)::read);
         network.serve(ProbeUploader.class, probe -> pulse());
-        Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.isBehind());
+        Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());
         cleaner.start();
         new Standby(context, surveys).start();
 

@@ -41,6 +41,7 @@ final class UploadIntake implements Uploader.Listener {
     private final long marginBytes;
     private final Loop loop;
     private final Registry registry;
+    private final ObjectIndex catalog;
     private final Uploader uploader;
     private final WindowWriter windows;
     private final Runnable onFenced;
@@ -59,6 +60,7 @@ final class UploadIntake implements Uploader.Listener {
         this.marginBytes = context.tuning().shareBytes() / 4;
         this.loop = context.loop();
         this.registry = context.registry();
+        this.catalog = catalog;
         this.onFenced = onFenced;
         this.uploader = new Uploader(context, catalog, fetcher, fences, this);
         this.windows = new WindowWriter(context, catalog, fetcher.recentRuns(), this::merged);
@@ -73,9 +75,9 @@ final class UploadIntake implements Uploader.Listener {
         return incarnation;
     }
 
-    /** Whether appends are queueing, so that other use of the store should wait. */
-    boolean isBehind() {
-        return uploader.freeBytes() < 2 * marginBytes;
+    /** Windows and packs wait while appends queue, until the catalog is full: nothing else keeps it from growing. */
+    boolean defersCompaction() {
+        return uploader.freeBytes() < 2 * marginBytes && catalog.runs() < maxRuns;
     }
 
     boolean isStalled() {
@@ -133,7 +135,7 @@ final class UploadIntake implements Uploader.Listener {
             part.segment().stored(part.offset(), part.next());
         }
         answer();
-        if (!isBehind()) {
+        if (!defersCompaction()) {
             parts.forEach(windows::add);
         }
     }

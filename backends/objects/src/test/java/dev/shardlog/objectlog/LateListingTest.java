@@ -276,4 +276,23 @@ class LateListingTest {
         scene.pass(15_000);
         assertThat(Watermark.decode(view.note(incarnation))).isEqualTo(new Watermark(7, List.of()));
     }
+
+    @Test
+    void theWatermarkPassesNoObjectThatCouldNotBeReadWhileASegmentIsOpen() {
+        scene.refuseDirectories();
+        scene.write(1, appender);
+        String only = scene.shared().getFirst();
+        TestAppender neighbour = scene.open(2);
+        scene.write(Watermark.STRAGGLERS + 10, neighbour);
+        SimBucket.Rule unread = scene.bucket.refuse(call -> call.key().equals(only));
+        scene.services.kill("log-0");
+        scene.registry.judge("log-0", Registry.Liveness.DOWN);
+        scene.registry.trim(neighbour.segment());
+        scene.until("the heir cleans up", () -> scene.shared().size() < Watermark.STRAGGLERS);
+
+        unread.lift();
+        scene.bucket.setLaggingSite(1, FOR_GOOD);
+        scene.services.restart("log-1");
+        assertThat(scene.sealAndFindTail(appender)).isEqualTo(1);
+    }
 }

@@ -12,7 +12,9 @@ import dev.shardlog.testkit.TestAppender;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -182,5 +184,86 @@ class WindowTest {
         watched.append(Block.of(id, 2, 1, new byte[1]));
         scene.pass(100);
         assertThat(watched.isFull()).isTrue();
+    }
+
+    /** The holder is alive and cut off from the sealers, so it goes on merging after its fence. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/o-", "/w-"})
+    void aSealFindsWhatGivesWayToAWindowDuringItsScan(String heldReads) {
+        scene.refuseDirectories();
+        writeAndMerge(5);
+        scene.write(5, appender);
+        scene.services.restart("log-1");
+        scene.world
+                .wires()
+                .drop(message ->
+                        !message.from().equals("writer") && message.to().equals("log-0"));
+        SimBucket.Rule unmerged =
+                bucket.hold(call -> call.verb() == Verb.PUT && call.key().contains("/w-"));
+        SimBucket.Rule slow = bucket.hold(call -> call.node().equals("log-1")
+                && call.verb() == Verb.GET
+                && call.key().contains(heldReads));
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.until("the fence", () -> !bucket.keys("fences/").isEmpty());
+        scene.pass(100);
+        assertThat(slow.hits()).isPositive();
+        unmerged.lift();
+        scene.until("the shared objects are gone", () -> scene.shared().isEmpty());
+        assertThat(tail).isNotDone();
+        slow.lift();
+        assertThat(scene.world.await(tail)).isEqualTo(10);
+        scene.assertHolds(appender, 10);
+    }
+
+    @Test
+    void aStandbyWhoseListingsLackTheNewestWindowsGivesNoShortTail() {
+        writeAndMerge(5);
+        scene.pass(2500);
+        SimBucket.Rule blind = bucket.refuse(call -> call.node().equals("log-1") && call.verb() == Verb.LIST);
+        writeAndMerge(5);
+        scene.services.kill("log-0");
+        bucket.setLaggingSite(1, Duration.ofDays(1));
+        blind.lift();
+        CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
+        scene.pass(10_000);
+        assertThat(tail).isNotDone();
+        bucket.setLaggingSite(0, Duration.ZERO);
+        assertThat(scene.world.await(tail)).isEqualTo(10);
+        scene.assertHolds(appender, 10);
+    }
+
+    /** Fills the queue of {@code log-0} with a block that takes too long to store. Small objects still pass. */
+    private TestAppender clogQueue() {
+        SimBucket.Latency quick = new SimBucket.Latency(1, 2);
+        bucket.setSpeed(new SimBucket.Speed(quick, quick, quick, 60_000));
+        TestAppender large = scene.open(100);
+        large.append(1, 100_000);
+        scene.pass(100);
+        return large;
+    }
+
+    @Test
+    void windowsAndPacksWaitWhileAppendsQueue() {
+        TestAppender large = clogQueue();
+        scene.write(10, appender);
+        scene.end(appender);
+        scene.pass(20_000);
+        assertThat(scene.windows()).isEmpty();
+        assertThat(bucket.keys(Keys.PACKS)).isEmpty();
+
+        scene.end(large);
+        scene.until("a pack", () -> !bucket.keys(Keys.PACKS).isEmpty());
+    }
+
+    @Test
+    void theyGoOnOnceTheCatalogIsFullSinceAnOverloadMayLastForHours() {
+        List<TestAppender> many =
+                IntStream.range(2, 22).mapToObj(nth -> scene.open(2 * nth)).toList();
+        TestAppender large = clogQueue();
+        scene.write(100, 1, many);
+        scene.until("a window", () -> !scene.windows().isEmpty());
+        many.forEach(scene::end);
+        scene.until("a pack", () -> !bucket.keys(Keys.PACKS).isEmpty());
+        assertThat(large.durable()).isZero();
     }
 }

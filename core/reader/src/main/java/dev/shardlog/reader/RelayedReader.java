@@ -199,7 +199,8 @@ public final class RelayedReader {
     }
 
     private void heardNothing(Read read) {
-        if (loop.hasElapsed(quietSinceNs.computeIfAbsent(read.cursor().shard(), first -> loop.nowNs()), LONGEST_QUIET)) {
+        if (loop.hasElapsed(
+                quietSinceNs.computeIfAbsent(read.cursor().shard(), first -> loop.nowNs()), LONGEST_QUIET)) {
             bypass(read);
         } else {
             finish(read, new Page(read.cursor().from(), List.of(), null));
