@@ -269,7 +269,7 @@ class EndToEndTest {
 
     @Test
     void partitionsAndReplicasChangeUnderLoad() throws Exception {
-        succeeds("up --metadata 1 --object-stores 1 --retention 1s --shards " + SHARDS + " --port " + PORT);
+        succeeds("up --metadata 1 --object-stores 1 --zones 3 --retention 1s --shards " + SHARDS + " --port " + PORT);
         ClusterFile manifest =
                 LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN).manifest();
         assertThat(succeeds("set")).contains("partitions=auto", "replicas=auto");

@@ -49,6 +49,13 @@ class ConfigurationTest {
     }
 
     @Test
+    void oneMachineIsOneZoneUnlessMoreAreAskedFor() {
+        assertThat(Blueprint.onLoopback(ClusterOptions.DEFAULT, null).nodes())
+                .extracting(NodeConfig::zone)
+                .containsOnly("zone-1");
+    }
+
+    @Test
     void eachRolesNodesTakeTheZonesInTurn() {
         assertThat(Blueprint.onLoopback(ClusterOptions.DEFAULT.with(Map.of("zones", "2")), null)
                         .nodes())

@@ -129,7 +129,9 @@ public final class Indexing {
         if (status != null && (status.fitness() != Fitness.FIT || intake.isInstalling())) {
             patience = patience.plusMillis(status.pendingMillis()).multipliedBy(2);
         }
-        boolean late = (age.compareTo(patience) > 0 || loop.hasBeenAwake(roomyAwakeNs, patience))
+        // While the leader's segments keep coming, however late, inverting here would only take time from it.
+        boolean late = ((age.compareTo(patience) > 0 && pending.hasStalled(patience))
+                        || loop.hasBeenAwake(roomyAwakeNs, patience))
                 && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());
         boolean tidies = loop.hasBeenAwake(Math.max(chosenAwakeNs, builtAwakeNs), TIDY_PERIOD);
         return new Duties(late || tidies, false, false, intake.mergeBytes(), 2 - LEADERS_BUFFERS, intake.reach());

@@ -13,13 +13,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches a partition's other copies in this zone, and chooses whom to follow: the fittest that this node trusts, and of
- * those the first in rank. There is no election. Copies that hear the same choose the same, and if two lead at once,
+ * Watches a partition's other copies in this zone, and chooses whom to follow: the fitter of the first two in rank
+ * that this node trusts, or else the first. There is no election. Copies that hear the same choose the same, and if two lead at once,
  * some work is done twice.
  */
 final class Peers {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(2);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(16);
+
+    /** If so many are slow, load is the likely cause, and trying each of the others would only add to it. */
+    private static final int CANDIDATES = 2;
 
     /** One run of another indexer. */
     static final class Peer {
@@ -92,9 +95,13 @@ final class Peers {
     Peer choose(Fitness own) {
         Peer best = null;
         Fitness fittest = Fitness.COLD;
+        int candidates = 0;
         for (Member copy : ranked) {
             Peer peer = peers.get(copy);
             Fitness fitness = copy.name().equals(name) ? own : peer == null ? Fitness.COLD : fitnessOf(peer);
+            if (fitness != Fitness.COLD && ++candidates > CANDIDATES) {
+                break;
+            }
             if (fitness.compareTo(fittest) < 0) {
                 best = peer;
                 fittest = fitness;

@@ -15,15 +15,23 @@ final class PendingAge {
 
     private final Loop loop;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private long movedAwakeNs;
 
     PendingAge(Loop loop) {
         this.loop = loop;
+        this.movedAwakeNs = loop.awakeNs();
+    }
+
+    /** Whether the oldest write that waits has been the same for so long. */
+    boolean hasStalled(Duration period) {
+        return loop.hasBeenAwake(movedAwakeNs, period);
     }
 
     Duration of(long[] applied, long[] searchable) {
         while (!samples.isEmpty()
                 && Positions.reach(searchable, samples.getFirst().applied())) {
             samples.removeFirst();
+            movedAwakeNs = loop.awakeNs();
         }
         if (!Positions.reach(searchable, applied)
                 && samples.size() < MOST_SAMPLES

@@ -55,10 +55,12 @@ public record ClusterOptions(
     private static final String AUTO = "auto";
     private static final int MAX_SHARDS = 4096;
     private static final int MAX_NODES_OF_A_ROLE = 1000;
-    private static final int USUAL_ZONES = 3;
+
+    /** What a cluster from before the option was dealt into. */
+    private static final int OLD_ZONES = 3;
 
     public static final ClusterOptions DEFAULT = new ClusterOptions(
-            16, 9200, 3, 1, 2, 3, 1, 3, 2, AUTO, AUTO, USUAL_ZONES, BROKERS, "48h", "local", 1.0, false, false, false);
+            16, 9200, 3, 1, 2, 3, 1, 3, 2, AUTO, AUTO, 1, BROKERS, "48h", "local", 1.0, false, false, false);
 
     public ClusterOptions {
         within("shards", shards, 1, MAX_SHARDS);
@@ -74,7 +76,7 @@ public record ClusterOptions(
         Settings.parseCount("replicas", replicas, MAX_NODES_OF_A_ROLE);
         partitions = Objects.requireNonNullElse(partitions, AUTO);
         Settings.parseCount("partitions", partitions, shards);
-        zones = Objects.requireNonNullElse(zones, USUAL_ZONES);
+        zones = Objects.requireNonNullElse(zones, OLD_ZONES);
         within("zones", zones, 1, MAX_NODES_OF_A_ROLE);
         check(List.of(BROKERS, OBJECTS).contains(backend), "backend", "must be brokers or objects, not " + backend);
         period("retention", retention);
