@@ -24,7 +24,7 @@ public final class Key implements Comparable<Key> {
         return bytes;
     }
 
-    long hash() {
+    public long hash() {
         return hash;
     }
 

@@ -234,6 +234,7 @@ final class DocumentTable implements Documents {
             shown.kill(old.segment(), old.doc());
         }
         shown.revive(segment, doc);
+        shown.noteKey(key, segment, doc);
         if (!row.isSameAs(offered)) {
             shown.change(new Place(segment, doc, offered), row, mappingOf(row.scope()));
         }

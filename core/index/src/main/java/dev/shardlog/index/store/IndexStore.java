@@ -46,7 +46,7 @@ public final class IndexStore {
     private final SharedFiles files;
     private final String lineage;
     private final LiveColumns columns = new LiveColumns();
-    private final ShownDocuments shown = new ShownDocuments(columns);
+    private final ShownDocuments shown;
     private final PendingDocuments pending = new PendingDocuments();
     private final DocumentTable table;
     private final SegmentBuilder builder;
@@ -63,6 +63,7 @@ public final class IndexStore {
 
     private IndexStore(CheckedFolder folder, StoreOptions options, String lineage) {
         this.options = options;
+        this.shown = new ShownDocuments(columns, options.changedBytes() / 16);
         this.lineage = lineage;
         this.files = new SharedFiles(folder, options.seed());
         this.table = new DocumentTable(

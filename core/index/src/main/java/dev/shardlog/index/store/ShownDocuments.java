@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class ShownDocuments {
     private final LiveColumns columns;
     private final ColumnChanges columnChanges;
+    private final KeyHints hints;
 
     /** Largest first, since most keys are there. */
     private final List<TableSegment> segments = new ArrayList<>();
 
+    private long liveCount;
     private long changedBytes;
     private boolean unpublished;
 
-    ShownDocuments(LiveColumns columns) {
+    ShownDocuments(LiveColumns columns, long hintBytes) {
+        this.hints = new KeyHints(hintBytes);
         this.columns = columns;
         this.columnChanges = new ColumnChanges(columns);
     }
@@ -44,6 +47,7 @@ final class ShownDocuments {
         TableSegment segment = new TableSegment(stored);
         columns.add(stored.columns());
         segments.add(segment);
+        hints.add(segment);
         segments.sort(Comparator.comparingInt(each -> -each.stored.documents()));
         return segment;
     }
@@ -55,6 +59,7 @@ final class ShownDocuments {
             TableSegment segment = segments.get(i);
             if (segment.liveCount == 0 && segment.isInstalled()) {
                 segments.remove(i);
+                hints.drop(segment);
                 columns.drop(segment.stored.columns());
                 dropped.add(segment.stored);
                 unpublished = true;
@@ -65,20 +70,31 @@ final class ShownDocuments {
 
     @Nullable
     Place find(Key key) throws IOException {
+        Place hinted = hints.find(key);
+        if (hinted != null) {
+            return hinted;
+        }
         for (int i = 0; i < segments.size(); i++) {
             TableSegment segment = segments.get(i);
             Place place = segment.liveCount == 0 ? null : segment.find(key);
             if (place != null) {
+                noteKey(key, segment, place.doc());
                 return place;
             }
         }
         return null;
     }
 
+    /** Makes the next {@link #find} of a live document quick. */
+    void noteKey(Key key, TableSegment segment, int doc) {
+        hints.note(key, segment, doc, liveCount);
+    }
+
     /** Makes a document live for the first time, with the row that it was indexed with. */
     void revive(TableSegment segment, int doc) throws IOException {
         segment.live.set(doc);
         segment.liveCount++;
+        liveCount++;
         unpublished = true;
         columns.revive(segment.stored.columns(), doc);
     }
@@ -86,6 +102,7 @@ final class ShownDocuments {
     void kill(TableSegment segment, int doc) throws IOException {
         segment.live.clear(doc);
         segment.liveCount--;
+        liveCount--;
         unpublished = true;
         columns.kill(segment.stored.columns(), doc);
         if (segment.changed.get(doc) != null) {

@@ -19,6 +19,9 @@ final class TableSegment {
 
     int liveCount;
 
+    /** Its number among the {@link KeyHints}; 0 if it has none. */
+    int number;
+
     /** The documents from here on have not been offered to the table yet, so they have never been live. */
     int installed;
 
@@ -65,6 +68,13 @@ final class TableSegment {
         sought = key;
         int doc = reader.find(key, hasKey);
         return doc < 0 || found == null ? null : new Place(this, doc, found);
+    }
+
+    /** Null unless this is the number of a live document with that key. */
+    @Nullable
+    Place placeAt(int doc, Key key) throws IOException {
+        sought = key;
+        return doc < live.length() && hasKey(doc) && found != null ? new Place(this, doc, found) : null;
     }
 
     private boolean hasKey(int doc) throws IOException {

@@ -1,0 +1,113 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.index.sources.Key;
+import dev.shardlog.index.sources.SourceFile;
+import dev.shardlog.index.store.TableSegment.Place;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers where keys were last seen, which saves a miss of the processor's cache for each segment that does not have them.
+ * It may forget or be wrong: every hint is checked against the segment.
+ *
+ * <pre>
+ * | the first bits of the key's hash: 29 | the segment's number, from 1: 12 | the document's: 23 |
+ * </pre>
+ */
+final class KeyHints {
+    private static final int DOC_BITS = Integer.numberOfTrailingZeros(SourceFile.MOST_DOCUMENTS);
+    private static final int SEGMENT_BITS = 12;
+    private static final int PLACE_BITS = SEGMENT_BITS + DOC_BITS;
+    private static final int MOST_SEGMENTS = (1 << SEGMENT_BITS) - 1;
+
+    /** A key's hint is in one of so many neighbouring slots. */
+    private static final int WAYS = 8;
+
+    /** With more, too few bits of the hash would be left to tell neighbours apart. */
+    private static final int MOST_SLOTS = 1 << 25;
+
+    private final long mostSlots;
+
+    /** By number, less one. */
+    private final List<@Nullable TableSegment> segments = new ArrayList<>();
+
+    private long[] slots = new long[WAYS];
+    private int used;
+
+    KeyHints(long mostBytes) {
+        this.mostSlots = Math.min(MOST_SLOTS, mostBytes / Long.BYTES);
+    }
+
+    void add(TableSegment segment) {
+        if (!segments.contains(null) && segments.size() < MOST_SEGMENTS) {
+            segments.add(null);
+        }
+        segment.number = segments.indexOf(null) + 1;
+        if (segment.number > 0) {
+            segments.set(segment.number - 1, segment);
+        }
+    }
+
+    void drop(TableSegment segment) {
+        if (segment.number > 0) {
+            segments.set(segment.number - 1, null);
+        }
+    }
+
+    /** Null says nothing about the key. */
+    @Nullable
+    Place find(Key key) throws IOException {
+        long hint = slots[slotOf(key.hash())];
+        if (hint == 0 || !isFor(hint, key.hash())) {
+            return null;
+        }
+        TableSegment segment = segments.get(((int) (hint >>> DOC_BITS) & MOST_SEGMENTS) - 1);
+        return segment == null ? null : segment.placeAt((int) hint & (SourceFile.MOST_DOCUMENTS - 1), key);
+    }
+
+    /** @param documents how many are live in all */
+    void note(Key key, TableSegment segment, int doc, long documents) {
+        if (segment.number == 0) {
+            return;
+        }
+        // Deleted keys fill slots too, and are no reason to grow.
+        if (Math.min(used, documents) > slots.length * 0.6 && 2L * slots.length <= mostSlots) {
+            grow();
+        }
+        put((key.hash() & (-1L << PLACE_BITS)) | ((long) segment.number << DOC_BITS) | doc);
+    }
+
+    private void grow() {
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        used = 0;
+        for (long hint : old) {
+            if (hint != 0) {
+                put(hint);
+            }
+        }
+    }
+
+    private void put(long hint) {
+        int slot = slotOf(hint);
+        used += slots[slot] == 0 ? 1 : 0;
+        slots[slot] = hint;
+    }
+
+    /** The one that has this hash, or else an empty one, or else one to take over. */
+    private int slotOf(long hash) {
+        int first = (int) (((hash >>> PLACE_BITS) * slots.length) >>> (Long.SIZE - PLACE_BITS)) & -WAYS;
+        for (int slot = first; slot < first + WAYS; slot++) {
+            if (slots[slot] == 0 || isFor(slots[slot], hash)) {
+                return slot;
+            }
+        }
+        return first + ((int) (hash >>> PLACE_BITS) & (WAYS - 1));
+    }
+
+    private static boolean isFor(long hint, long hash) {
+        return (hint ^ hash) >>> PLACE_BITS == 0;
+    }
+}
