@@ -1,6 +1,5 @@
 package dev.shardlog.index.search;
 
-import dev.shardlog.index.columns.Column;
 import dev.shardlog.index.matching.SearchedSegment;
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Query;
@@ -10,18 +9,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.MultiTerms;
-import org.apache.lucene.index.ReaderSlice;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.similarities.Similarity;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The first round of a search. It translates the queries only to learn which terms matter, and counts those. */
@@ -53,45 +45,15 @@ final class TermCounter implements Vocabulary {
         // These partitions count toward the size of the field even if they have none of the spellings.
         measure(word.field());
         List<Statistics.Spelling> nearest = new ArrayList<>();
-        for (Statistics.Spelling spelling : candidates(word, fuzziness)) {
-            if (nearest.size() < fuzziness.maxExpansions() && frequency(new Term(word.field(), spelling.term())) > 0) {
+        for (Statistics.Spelling spelling : Spellings.near(word, fuzziness, segments)) {
+            Term term = new Term(word.field(), spelling.term());
+            if (nearest.size() < fuzziness.maxExpansions() && Spellings.isInUse(term, segments)) {
+                frequency(term);
                 nearest.add(spelling);
             }
         }
         found.spellings().put(Vocabulary.nameOf(word, fuzziness), nearest);
         return nearest;
-    }
-
-    private Set<Statistics.Spelling> candidates(Term word, Fuzziness fuzziness) throws IOException {
-        int edits = fuzziness.editsFor(word.text());
-        Terms terms = edits == 0 ? null : termsOf(word.field());
-        Set<Statistics.Spelling> candidates = new TreeSet<>();
-        if (terms == null) {
-            candidates.add(new Statistics.Spelling(word.text(), 1));
-            return candidates;
-        }
-        FuzzyTermsEnum near =
-                new FuzzyTermsEnum(terms, word, edits, fuzziness.prefixLength(), fuzziness.transpositions());
-        for (BytesRef term = near.next(); term != null; term = near.next()) {
-            candidates.add(new Statistics.Spelling(term.utf8ToString(), near.getBoost()));
-        }
-        return candidates;
-    }
-
-    /** Null if it has none. */
-    private @Nullable Terms termsOf(String field) throws IOException {
-        List<Terms> all = new ArrayList<>();
-        List<ReaderSlice> slices = new ArrayList<>();
-        for (SearchedSegment segment : segments) {
-            Column changing = segment.leaf().changing(field);
-            boolean hasNewTerms = changing != null && changing.termCount() > changing.builtTerms();
-            Terms terms = (hasNewTerms ? segment.leaf().current() : segment.reader()).terms(field);
-            if (terms != null) {
-                slices.add(new ReaderSlice(0, segment.maxDoc(), all.size()));
-                all.add(terms);
-            }
-        }
-        return all.isEmpty() ? null : new MultiTerms(all.toArray(Terms[]::new), slices.toArray(ReaderSlice[]::new));
     }
 
     @Override

@@ -76,6 +76,13 @@ final class ChangingPartition implements AutoCloseable {
         columns.publish();
     }
 
+    /** The next {@link #step} publishes it. */
+    synchronized void changeEverywhere(String path) throws IOException {
+        for (Place place : List.copyOf(places.values())) {
+            change(place, path);
+        }
+    }
+
     private void change(Place place, String path) throws IOException {
         Product changed = place.product().copy();
         String field = Schema.scoped(changed.index(), path);
