@@ -366,6 +366,9 @@ public final class HttpApi implements AutoCloseable {
                 attempt(call, rest, refusals).whenComplete((body, error) -> {
                     if (error == null) {
                         result.complete(body);
+                    } else if (Failure.of(error).kind() == Failure.Kind.NOT_FOUND) {
+                        // That is an answer too, where other failures may be the other node's own.
+                        result.completeExceptionally(error);
                     } else {
                         // A node that had only stalled may still answer.
                         ownEnded.thenRun(() -> result.completeExceptionally(error));

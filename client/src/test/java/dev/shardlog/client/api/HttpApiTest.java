@@ -11,7 +11,9 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -121,6 +123,24 @@ class HttpApiTest {
             }
 
             assertThat(slow.requests.get()).isLessThan(8);
+        }
+    }
+
+    @Test
+    void thatADocumentIsMissingIsAnAnswerToo() {
+        Node slow = new Node(GREEN);
+        Node other = new Node(GREEN);
+        try (HttpApi api = api(slow, other)) {
+            for (int i = 0; i < 200; i++) {
+                api.get("things", "a").join();
+            }
+            slow.answersProbes = true;
+            slow.answer = null;
+            other.answer = refusing(new Failure(Failure.Kind.NOT_FOUND, "no such document"));
+            for (int i = 0; i < 2; i++) {
+                // The slow node's request times out after 30 s.
+                assertThat(api.get("things", "a")).succeedsWithin(Duration.ofSeconds(25)).isEqualTo(Optional.empty());
+            }
         }
     }
 
