@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, leaves that
+ * Chooses among a partition's replicas, for requests that take about equally long. It prefers its own zone, and leaves that
  * when the replicas there are slow or have a backlog. A {@link Hedge} asks the next
  * when the first is silent or refuses.
  */
@@ -83,7 +83,7 @@ final class ReplicaSelector {
     }
 
     <R> CompletableFuture<R> any(List<String> replicas, Question<R> question) {
-        return inOrder(byLoad(replicas), question);
+        return inOrder(access.metadata.state().layout(), byLoad(replicas), question);
     }
 
     /** The best first. */
@@ -138,16 +138,20 @@ final class ReplicaSelector {
         return least == Double.MAX_VALUE ? 0 : least;
     }
 
-    <R> CompletableFuture<R> inOrder(List<String> order, Question<R> question) {
-        Asking<R> asking = new Asking<>(order, question);
+    /** @param planned the layout that the replicas were chosen by, which for a later round may be outdated already */
+    <R> CompletableFuture<R> inOrder(Layout planned, List<String> order, Question<R> question) {
+        Asking<R> asking = new Asking<>(planned, order, question);
         return hedge.within(PATIENCE, order, asking).exceptionally(error -> {
             Failure failure = Failure.of(error);
             if (asking.ending != null) {
                 throw asking.ending;
             }
-            throw failure.isTransient()
-                    ? Failure.retryable("none of " + order + " can answer: " + failure.getMessage())
-                    : failure;
+            if (!failure.isTransient()) {
+                throw failure;
+            }
+            throw haveMoved(order, planned)
+                    ? moved(order)
+                    : Failure.retryable("none of " + order + " can answer: " + failure.getMessage());
         });
     }
 
@@ -155,14 +159,15 @@ final class ReplicaSelector {
     private final class Asking<R> implements Hedge.Attempt<String, R> {
         private final List<String> order;
         private final Question<R> question;
-        private final Layout planned = access.metadata.state().layout();
+        private final Layout planned;
         private int open;
 
         /** A transient failure that asking these replicas again would not mend. */
         @Nullable
         Failure ending;
 
-        Asking(List<String> order, Question<R> question) {
+        Asking(Layout planned, List<String> order, Question<R> question) {
+            this.planned = planned;
             this.order = order;
             this.question = question;
         }
@@ -170,8 +175,7 @@ final class ReplicaSelector {
         @Override
         public CompletableFuture<R> ask(String name, boolean again) {
             if (again && haveMoved(order, planned)) {
-                return failedFuture(end(Failure.retryable("the replicas have moved from " + order)
-                        .as(MOVED)));
+                return failedFuture(end(moved(order)));
             }
             open++;
             return send(name, question, again).handle((answer, error) -> {
@@ -223,6 +227,10 @@ final class ReplicaSelector {
                     }
                     return answer;
                 });
+    }
+
+    private static Failure moved(List<String> replicas) {
+        return Failure.retryable("the replicas have moved from " + replicas).as(MOVED);
     }
 
     private boolean haveMoved(List<String> replicas, Layout planned) {

@@ -118,9 +118,12 @@ final class Rounds {
             this.group = group;
         }
 
+        private <R> CompletableFuture<R> ask(ReplicaSelector.Question<R> question) {
+            return selector.inOrder(state.layout(), group.replicas(), question);
+        }
+
         CompletableFuture<Statistics> survey() {
-            return selector.inOrder(
-                            group.replicas(),
+            return ask(
                             again -> new IndexerMessages.SurveyPartitions(group.targets(), search, asker, again))
                     .thenApply(answer -> {
                         caller.memory().add(answer.statistics().bytes());
@@ -129,8 +132,7 @@ final class Rounds {
         }
 
         CompletableFuture<Done> find(Search wanted) {
-            return selector.inOrder(
-                            group.replicas(),
+            return ask(
                             again -> new IndexerMessages.SearchPartitions(
                                     group.targets(), wanted, statistics, asker, again))
                     .thenApply(answer -> {
@@ -175,7 +177,7 @@ final class Rounds {
             String id = hit.document().id();
             IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(
                     Write.shardOf(index, id, state.shards().size()), 0, index, id);
-            return selector.inOrder(group.replicas(), again -> get).thenApply(found -> {
+            return ask(again -> get).thenApply(found -> {
                 Document now = found.document();
                 if (now == null || now.seqNo() != hit.document().seqNo()) {
                     outdated = true;

@@ -1,11 +1,19 @@
 package dev.shardlog.indexer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.IndexerMessages;
+import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.testkit.Wires;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,5 +44,52 @@ final class JoiningTest {
         rig.world.runFor(Duration.ofSeconds(10));
         rig.assertAgreesWithModel("shop");
         assertThat(rig.goneReads).isZero();
+    }
+
+    @ParameterizedTest(name = "between its rounds: {0}, silent: {1}")
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSearchWhoseReplicaHasLeftGoesByTheNewLayout(boolean betweenRounds, boolean silent) {
+        Rig rig = new Rig(1, 4, 2, 1, 2).startAll();
+        for (int id = 0; id < 100; id++) {
+            rig.append(Write.upsert("shop", "p" + id, "{\"title\":\"lamp\"}"));
+        }
+        rig.refresh("shop");
+        rig.awaitCleanup();
+        Layout resized = rig.state.layout().resizedTo(1);
+        Partition whole = resized.next().getFirst();
+        rig.commit(new LayoutCommand.Rearrange(
+                resized.withNext(List.of(new Partition(whole.id(), whole.shards(), List.of("indexer-1"))))));
+        rig.world.runUntil(Duration.ofMinutes(1), "a snapshot", () -> Snapshot.of(rig.state, whole) != null);
+        rig.awaitReady();
+
+        Wires.Rule surveys = hold(rig, IndexerMessages.SurveyPartitions.class);
+        Wires.Rule searches = hold(rig, IndexerMessages.SearchPartitions.class);
+        CompletableFuture<JsonReply> reply = rig.client
+                .searching()
+                .search("shop", SearchParameters.NONE, "{\"query\":{\"match\":{\"title\":\"lamp\"}}}".getBytes(UTF_8));
+        rig.world.runUntil(Duration.ofSeconds(5), "both surveys", () -> surveys.hits() == 2);
+        if (betweenRounds) {
+            rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
+        }
+        rig.world.runFor(Duration.ofSeconds(1));
+        surveys.lift();
+        rig.world.runUntil(Duration.ofSeconds(5), "both searches", () -> searches.hits() == 2);
+        if (!betweenRounds) {
+            rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
+        }
+        if (silent) {
+            rig.nodes.get("indexer-2").kill();
+        } else {
+            rig.restart("indexer-2", new MemoryFolders());
+        }
+        long leftNs = rig.world.nowNs();
+        searches.lift();
+
+        assertThat(rig.await(reply).at("/hits/total/value").intValue()).isEqualTo(100);
+        assertThat(Duration.ofNanos(rig.world.nowNs() - leftNs)).isLessThan(Duration.ofSeconds(silent ? 11 : 2));
+    }
+
+    private static Wires.Rule hold(Rig rig, Class<?> requests) {
+        return rig.world.wires().hold(message -> requests.isInstance(message.request()));
     }
 }
