@@ -63,6 +63,10 @@ final class Scores {
         }
     }
 
+    long bytes() {
+        return 2L * places.length + 4L * part.length + 8L * sums.length + 4L * greatest.length;
+    }
+
     double sum(int place) {
         return sums[place];
     }

@@ -63,7 +63,8 @@ public final class SearchedSegment {
 
     /** As it was built. See {@link #changed}. */
     public Postings postings(Term term) throws IOException {
-        return cached(term, () -> Postings.load(reader(), term), Postings::bytes);
+        // The key is the caller's to choose, and may far outweigh the postings.
+        return cached(term, () -> Postings.load(reader(), term), loaded -> loaded.bytes() + term.ramBytesUsed());
     }
 
     /** The documents whose values of a field may differ from the postings. */

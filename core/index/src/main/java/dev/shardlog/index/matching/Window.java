@@ -14,6 +14,9 @@ public final class Window {
 
     private static final int WORD_SHIFT = 6;
 
+    /** What a window and its spares keep between searches. A usual query needs less. */
+    private static final long KEPT_BYTES = 8 << 20;
+
     private int base;
     private int end;
     private boolean marked;
@@ -38,6 +41,17 @@ public final class Window {
             spare = new Window();
         }
         return spare.reset(base, end);
+    }
+
+    /** Lets go of the spares that only a deeply nested query needs. */
+    public void shrink() {
+        long bytes = 0;
+        for (Window window = this; window != null; window = window.spare) {
+            bytes += 8L * window.words.length + 4L * window.docs.length + (window.scores == null ? 0 : window.scores.bytes());
+            if (bytes > KEPT_BYTES) {
+                window.spare = null;
+            }
+        }
     }
 
     /** A score of 0 for each of its documents, for one clause to add to. */

@@ -46,6 +46,14 @@ final class Sweep {
     }
 
     void run(SearchedSegment segment) throws IOException {
+        try {
+            pass(segment);
+        } finally {
+            window.shrink();
+        }
+    }
+
+    private void pass(SearchedSegment segment) throws IOException {
         Matcher matcher = query.open(segment);
         if (matcher == null) {
             return;

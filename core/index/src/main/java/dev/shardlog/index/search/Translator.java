@@ -10,6 +10,7 @@ import dev.shardlog.index.matching.LuceneClause;
 import dev.shardlog.index.matching.TermClause;
 import dev.shardlog.index.matching.ValueClause;
 import dev.shardlog.index.matching.Wanted;
+import dev.shardlog.index.matching.Window;
 import dev.shardlog.index.store.Analyzers;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.model.Fuzziness;
@@ -50,6 +51,9 @@ public final class Translator {
 
     /** Up to this many terms of a set are looked up one by one, and their postings kept. */
     private static final int FEW_TERMS = 16;
+
+    /** A phrase remembers the score of each match in a window. */
+    private static final int BYTES_PER_SCORE = 16;
 
     private final String index;
     private final Vocabulary vocabulary;
@@ -247,6 +251,13 @@ public final class Translator {
             return terms.isEmpty() ? translate(phrase.wordless(), scored) : termClause(terms.getFirst(), 1, scored);
         }
         Similarity.SimScorer similarity = scored ? vocabulary.similarity(boost, terms) : null;
+        if (similarity != null) {
+            long matches = Math.min(Window.MOST_DOCS, largestSegment);
+            for (Term term : terms) {
+                matches = Math.min(matches, vocabulary.frequency(term));
+            }
+            budget.borrow(BYTES_PER_SCORE * matches);
+        }
         Clause inOrder = new LuceneClause(
                 new BoostQuery(builder.build(), boost),
                 vocabulary::searcherOf,

@@ -7,6 +7,7 @@ import dev.shardlog.index.columns.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.Test;
 
 class SegmentCacheTest {
@@ -31,5 +32,14 @@ class SegmentCacheTest {
             assertThat(loaded).containsOnlyOnce("common").hasSize(101);
         }
         assertThat(cache.bytes()).as("once the segment has closed").isZero();
+    }
+
+    @Test
+    void aTermCountsEvenIfNoDocumentHasIt() throws IOException {
+        try (OneSegment one = new OneSegment(1);
+                View view = one.columns.acquire()) {
+            new SearchedSegment(view.leaves().getFirst(), 0, cache).postings(new Term("k", "x".repeat(ENTRY_BYTES)));
+            assertThat(cache.bytes()).isGreaterThan(ENTRY_BYTES);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.shardlog.index.columns.View;
@@ -13,7 +14,11 @@ import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.documents.mapping.Analysis;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,6 +73,21 @@ class GeneratedSearchTest {
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void theScoresOfManyCommonPhrasesCountAgainstTheMemory() throws IOException {
+        Query phrase = new Query.Phrase("title", Analysis.STANDARD, "w0 w1", 0, new Query.None());
+        Query any = new Query.Best(Collections.nCopies(400, phrase), 0);
+        Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of()))).withTop(1, 0);
+        Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
+        Budget budget = new Budget(new SearchMemory(1 << 20).reserve(), 1 << 30);
+        try (ChangingPartition partition = new ChangingPartition(1, 3000);
+                View view = partition.acquire().view()) {
+            assertThatThrownBy(() -> finder.search(List.of(view), search, null, budget))
+                    .isInstanceOfSatisfying(
+                            Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.TOO_LARGE));
         }
     }
 
