@@ -68,12 +68,17 @@ final class JoiningTest {
                 .searching()
                 .search("shop", SearchParameters.NONE, "{\"query\":{\"match\":{\"title\":\"lamp\"}}}".getBytes(UTF_8));
         rig.world.runUntil(Duration.ofSeconds(5), "both surveys", () -> surveys.hits() == 2);
+        // The search's plan is confirmed meanwhile.
+        rig.world.runFor(Duration.ofMillis(200));
         if (betweenRounds) {
+            // The gateway hears of it first, so the old copies still answer the survey.
+            rig.cutFromMetadata.addAll(rig.nodes.keySet());
             rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
         }
         rig.world.runFor(Duration.ofSeconds(1));
         surveys.lift();
         rig.world.runUntil(Duration.ofSeconds(5), "both searches", () -> searches.hits() == 2);
+        rig.cutFromMetadata.clear();
         if (!betweenRounds) {
             rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
         }
