@@ -139,7 +139,9 @@ class HttpApiTest {
             other.answer = refusing(new Failure(Failure.Kind.NOT_FOUND, "no such document"));
             for (int i = 0; i < 2; i++) {
                 // The slow node's request times out after 30 s.
-                assertThat(api.get("things", "a")).succeedsWithin(Duration.ofSeconds(25)).isEqualTo(Optional.empty());
+                assertThat(api.get("things", "a"))
+                        .succeedsWithin(Duration.ofSeconds(25))
+                        .isEqualTo(Optional.empty());
             }
         }
     }

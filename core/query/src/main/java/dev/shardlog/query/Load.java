@@ -14,7 +14,8 @@ public record Load(float backlog, boolean standing) {
     /** At this backlog every search is refused. The queue settles where the rest are as many as can be served. */
     private static final double FULL = 3;
 
-    private static final String REFUSAL = "the indexers have no time for more of this token's searches; send fewer or cheaper ones, or add replicas";
+    private static final String REFUSAL =
+            "the indexers have no time for more of this token's searches; send fewer or cheaper ones, or add replicas";
 
     /** What a search is refused with for its token's overload, as against a want of memory. */
     public static Failure refusal() {

@@ -123,8 +123,7 @@ final class Rounds {
         }
 
         CompletableFuture<Statistics> survey() {
-            return ask(
-                            again -> new IndexerMessages.SurveyPartitions(group.targets(), search, asker, again))
+            return ask(again -> new IndexerMessages.SurveyPartitions(group.targets(), search, asker, again))
                     .thenApply(answer -> {
                         caller.memory().add(answer.statistics().bytes());
                         return answer.statistics();
@@ -132,9 +131,7 @@ final class Rounds {
         }
 
         CompletableFuture<Done> find(Search wanted) {
-            return ask(
-                            again -> new IndexerMessages.SearchPartitions(
-                                    group.targets(), wanted, statistics, asker, again))
+            return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, asker, again))
                     .thenApply(answer -> {
                         caller.memory().add(answer.found().bytes());
                         parts = new ArrayList<>(answer.found().parts());

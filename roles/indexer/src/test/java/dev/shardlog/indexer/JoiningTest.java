@@ -11,12 +11,12 @@ import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.testkit.Wires;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class JoiningTest {
     @Test

@@ -47,7 +47,9 @@ public final class Window {
     public void shrink() {
         long bytes = 0;
         for (Window window = this; window != null; window = window.spare) {
-            bytes += 8L * window.words.length + 4L * window.docs.length + (window.scores == null ? 0 : window.scores.bytes());
+            bytes += 8L * window.words.length
+                    + 4L * window.docs.length
+                    + (window.scores == null ? 0 : window.scores.bytes());
             if (bytes > KEPT_BYTES) {
                 window.spare = null;
             }

@@ -2,8 +2,8 @@ package dev.shardlog.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shardlog.index.store.Schema;
 import dev.shardlog.index.columns.View;
+import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Query;
@@ -63,7 +63,9 @@ class FuzzySearchTest {
                     assertThat(found.total())
                             .as("%s", query)
                             .isEqualTo(count(plain, new Term(Schema.scoped("shop", path), word), fuzziness));
-                    assertThat(shown(find(shared, view, search))).as("%s", query).isEqualTo(shown(found));
+                    assertThat(shown(find(shared, view, search)))
+                            .as("%s", query)
+                            .isEqualTo(shown(found));
                 }
             }
         }

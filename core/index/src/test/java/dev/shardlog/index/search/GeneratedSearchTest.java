@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.store.Schema;
 import dev.shardlog.query.IndexerMessages;
@@ -12,13 +13,11 @@ import dev.shardlog.query.model.Query;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.query.model.Statistics;
+import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import org.junit.jupiter.api.Test;
-import dev.shardlog.runtime.Failure;
-import dev.shardlog.documents.mapping.Analysis;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.Term;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -80,7 +80,8 @@ class GeneratedSearchTest {
     void theScoresOfManyCommonPhrasesCountAgainstTheMemory() throws IOException {
         Query phrase = new Query.Phrase("title", Analysis.STANDARD, "w0 w1", 0, new Query.None());
         Query any = new Query.Best(Collections.nCopies(400, phrase), 0);
-        Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of()))).withTop(1, 0);
+        Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())))
+                .withTop(1, 0);
         Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
         Budget budget = new Budget(new SearchMemory(1 << 20).reserve(), 1 << 30);
         try (ChangingPartition partition = new ChangingPartition(1, 3000);
