@@ -36,6 +36,13 @@ public final class OldLayout {
         return held.isEmpty() ? Layout.NONE : new Layout(1, held, List.of(), shards, true);
     }
 
+    /** Whether these may still be an old release's partitions, whose replicas could differ. */
+    public static boolean isUnchanged(ClusterState state) {
+        Layout layout = state.layout();
+        return layout.unusedId() == state.shards().size()
+                && layout.partitions().stream().allMatch(partition -> partition.id() == partition.shards().getFirst());
+    }
+
     /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */
     static void deal(Draft draft, Map<String, String> zones) {
         List<String> indexers = acrossZones(draft.settings.expected(Role.INDEXER), zones);

@@ -1,5 +1,8 @@
 package dev.shardlog.index.store;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.UUID;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Notes;
@@ -137,11 +140,15 @@ public final class IndexStore {
             }
             parents.put(name, parent);
         }
-        String lineage = parents.values().stream()
+        // A parent's lineage may change while copies are built, and those from before and after must not pass for equal.
+        String inherited = parents.values().stream()
                 .map(Checkpoint::lineage)
                 .filter(each -> !each.equals(FROM_LOG))
-                .min(Comparator.naturalOrder())
-                .orElse(FROM_LOG);
+                .sorted()
+                .collect(Collectors.joining(","));
+        String lineage = inherited.isEmpty()
+                ? FROM_LOG
+                : UUID.nameUUIDFromBytes(inherited.getBytes(StandardCharsets.UTF_8)).toString();
         return filled(new IndexStore(folder, options, lineage), store -> {
             Set<Integer> taken = new HashSet<>();
             for (Map.Entry<String, Checkpoint> parent : parents.entrySet()) {
@@ -237,7 +244,7 @@ public final class IndexStore {
         return opened;
     }
 
-    /** {@link #FROM_LOG}, or the id of the commit of an earlier release that these files descend from. Any thread may call. */
+    /** {@link #FROM_LOG}, or an id for the commits of an earlier release that these files descend from. Any thread may call. */
     public String lineage() {
         return lineage;
     }
