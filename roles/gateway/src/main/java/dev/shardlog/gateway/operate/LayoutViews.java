@@ -1,5 +1,11 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.ReplicaPlacement;
+import dev.shardlog.cluster.PartitionCount;
+import dev.shardlog.cluster.Role;
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
 import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LayoutView.PartitionView;
 import dev.shardlog.client.api.LayoutView.ReplicaView;
@@ -34,8 +40,25 @@ final class LayoutViews {
         long leaving = layout.all().mapToLong(each -> each.leaving().size()).sum();
         String change = joining + leaving > 0
                 ? "replicas are moving: %d to join and %d to leave".formatted(joining, leaving)
-                : layout.stale() ? "the number of partitions has yet to be chosen" : "";
+                : layout.stale() ? "the number of partitions has yet to be chosen" : newcomer(state);
         return new LayoutView(partitions, next, joining + leaving, change);
+    }
+
+    /** The coordinator takes a moment to notice an indexer that has joined. */
+    private static String newcomer(ClusterState state) {
+        Layout layout = state.layout();
+        Map<String, String> zones = new TreeMap<>();
+        state.members(Role.INDEXER).stream()
+                .filter(member -> member.up() && state.settings().expected().containsKey(member.name()))
+                .forEach(member -> zones.put(member.name(), member.zone()));
+        Set<String> idle = new TreeSet<>(zones.keySet());
+        layout.all().forEach(partition -> partition.holders().forEach(idle::remove));
+        if (!idle.isEmpty() && layout.partitions().size() >= PartitionCount.least(state.settings(), zones)) {
+            idle.retainAll(ReplicaPlacement.choose(layout.partitions(), state.settings().replicas(), zones, Set.of()).stream()
+                    .flatMap(List::stream)
+                    .toList());
+        }
+        return idle.stream().findFirst().map(name -> name + " has yet to be given a replica").orElse("");
     }
 
     private static PartitionView view(Partition partition, CopyReports reports) {
