@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param partitions those that are searched, by id. Each shard is in exactly one, unless the cluster has no indexers
  * @param next while partitions are being split or joined, those that one commit will put in place of all the others
  * @param unusedId the id of the next new partition
- * @param stale whether the number of partitions was chosen under other settings, or by an earlier release
+ * @param stale whether the number of partitions was chosen under other settings or by an earlier release, or a change of it was postponed
  */
 public record Layout(long version, List<Partition> partitions, List<Partition> next, int unusedId, boolean stale) {
     /** That of a plain log. */
@@ -99,6 +99,11 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
     /** Puts the next partitions in place of the present ones. */
     public Layout cutOver() {
         return new Layout(version, next, List.of(), unusedId, stale);
+    }
+
+    /** Gives up the next partitions, and leaves their number to be chosen again. */
+    public Layout postponed() {
+        return new Layout(version, partitions, List.of(), unusedId, true);
     }
 
     Layout outdated() {

@@ -40,7 +40,9 @@ public final class OldLayout {
     public static boolean isUnchanged(ClusterState state) {
         Layout layout = state.layout();
         return layout.unusedId() == state.shards().size()
-                && layout.partitions().stream().allMatch(partition -> partition.id() == partition.shards().getFirst());
+                && layout.partitions().stream()
+                        .allMatch(partition ->
+                                partition.id() == partition.shards().getFirst());
     }
 
     /** Deals out a new cluster's shards, and divides those with the same replicas into partitions. */

@@ -12,6 +12,9 @@ public final class PartitionCount {
     /** A search of so many takes a few milliseconds, and a new replica downloads them in a minute. */
     private static final long DOCUMENTS_EACH = 2_500_000;
 
+    /** A search numbers a partition's documents with 31 bits. Some are dead, and one partition may be twice another. */
+    private static final long MOST_DOCUMENTS_EACH = 500_000_000;
+
     private static final long BYTES_EACH = 4L << 30;
 
     /** Every replica applies all of its partition's writes, so this bounds what is taken from its searches. */
@@ -36,6 +39,15 @@ public final class PartitionCount {
 
     /** @param zones the zone of each indexer */
     public static int wanted(Settings settings, Map<String, String> zones, Load load) {
+        return Math.max(preferred(settings, zones, load), toHold(settings, load));
+    }
+
+    /** With fewer, a partition could outgrow what can be searched. No setting overrules this. */
+    public static int toHold(Settings settings, Load load) {
+        return Math.clamp(Math.ceilDiv(load.documents(), MOST_DOCUMENTS_EACH), 1, settings.shards());
+    }
+
+    private static int preferred(Settings settings, Map<String, String> zones, Load load) {
         if (settings.partitions() != Settings.AUTO) {
             return Math.min(settings.partitions(), settings.shards());
         }

@@ -3,6 +3,7 @@ package dev.shardlog.coordinator;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyReports;
 import dev.shardlog.cluster.Layout;
+import dev.shardlog.cluster.OldLayout;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.cluster.PartitionCount;
 import dev.shardlog.cluster.PartitionCount.Load;
@@ -37,7 +38,7 @@ final class PartitionSizer {
         Layout layout = state.layout();
         Settings settings = state.settings();
         Load load = measure(layout, reports, nowNs).orElse(null);
-        if (load == null) {
+        if (load == null || awaitsComparison(state, reports)) {
             return OptionalInt.empty();
         }
         int goal = (layout.next().isEmpty() ? layout.partitions() : layout.next()).size();
@@ -48,11 +49,22 @@ final class PartitionSizer {
             oversizedSinceNs = nowNs;
         }
         boolean due = goal < PartitionCount.least(settings, fleet.zones())
+                || goal < PartitionCount.toHold(settings, load)
                 || (layout.next().isEmpty() && 2 * PartitionCount.needed(settings, fleet.zones(), load) >= 3 * goal)
                 || (oversized && nowNs - oversizedSinceNs >= JOIN_AFTER.toNanos());
         return layout.stale() || (due && fleet.down().isEmpty())
                 ? OptionalInt.of(PartitionCount.wanted(settings, fleet.zones(), load))
                 : OptionalInt.empty();
+    }
+
+    /** An old release's replica may have documents that the others skipped, which only its partition's snapshot can take up. */
+    private static boolean awaitsComparison(ClusterState state, CopyReports reports) {
+        return OldLayout.isUnchanged(state)
+                && state.layout().partitions().stream()
+                        .anyMatch(partition -> partition.replicas().stream()
+                                .anyMatch(name -> reports.of(partition, name)
+                                        .filter(Condition.Copy::durable)
+                                        .isEmpty()));
     }
 
     /** Empty unless every partition has a durable copy, which is also what new partitions need to be built from. */

@@ -25,6 +25,7 @@ final class ReplicaMover {
     private final LongSupplier clockNs;
     private final Fleet.Watch watch = new Fleet.Watch();
     private final PartitionSizer sizer = new PartitionSizer();
+    private final BuildDeadline deadline = new BuildDeadline();
     private List<String> problems = List.of();
 
     /** What the layout was last found right for. Placing a large fleet is too slow to repeat for nothing. */
@@ -36,23 +37,27 @@ final class ReplicaMover {
 
     Optional<Command> plan(ClusterState state, Map<String, Condition> conditions) {
         Layout layout = state.layout();
-        Fleet fleet = watch.look(state, clockNs.getAsLong());
+        long nowNs = clockNs.getAsLong();
+        Fleet fleet = watch.look(state, nowNs);
         if (layout.isEmpty() || fleet.isAllDown()) {
             return Optional.empty();
         }
+        if (deadline.hasPassed(layout, nowNs)) {
+            return Optional.of(new LayoutCommand.Rearrange(layout.postponed()));
+        }
         CopyReports reports = new CopyReports(state, conditions);
         int replicas = state.settings().replicas();
-        OptionalInt count = sizer.decide(state, fleet, reports, clockNs.getAsLong());
+        OptionalInt count = sizer.decide(state, fleet, reports, nowNs);
         List<Object> inputs = List.of(layout.version(), fleet, count);
         if (inputs.equals(settledFor)) {
             return Optional.empty();
         }
-        Layout changed =
+        Layout resized =
                 step(count.isPresent() ? layout.resizedTo(count.getAsInt()) : layout, replicas, fleet, reports);
-        problems = changed.unusedId() == layout.unusedId() ? List.of() : lackOfRoom(changed, reports);
-        if (!problems.isEmpty()) {
-            changed = step(layout, replicas, fleet, reports);
-        }
+        problems = resized.unusedId() == layout.unusedId()
+                ? List.of()
+                : deadline.pause(layout, nowNs).map(List::of).orElseGet(() -> lackOfRoom(resized, reports));
+        Layout changed = problems.isEmpty() ? resized : step(layout, replicas, fleet, reports);
         settledFor = changed.equals(layout) && !layout.isChanging() && problems.isEmpty() ? inputs : List.of();
         return changed.equals(layout) ? Optional.empty() : Optional.of(new LayoutCommand.Rearrange(changed));
     }

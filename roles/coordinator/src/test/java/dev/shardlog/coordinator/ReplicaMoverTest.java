@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,7 @@ final class ReplicaMoverTest {
     private long nowNs;
     private final ReplicaMover mover = new ReplicaMover(() -> nowNs);
     private boolean durable = true;
+    private BiPredicate<Partition, String> opens = (partition, name) -> true;
     private long documents;
     private long freeBytes = Long.MAX_VALUE;
     private long writesPerSecond;
@@ -77,6 +79,7 @@ final class ReplicaMoverTest {
             Map<String, Condition> conditions = new HashMap<>();
             for (String name : state.members().keySet()) {
                 List<Condition.Copy> copies = state.layout().heldBy(name).stream()
+                        .filter(partition -> opens.test(partition, name))
                         .map(partition -> report(partition, name))
                         .toList();
                 conditions.put(
@@ -223,5 +226,57 @@ final class ReplicaMoverTest {
         assertThat(after(STEP).next()).hasSize(2);
         assertThat(state.needed(0)).isZero();
         assertThatThrownBy(() -> state.apply(early)).hasMessageContaining("no consumer");
+    }
+
+    @Test
+    void anOldClusterJoinsNothingUntilEveryReplicaHasBeenCompared() {
+        create(2, 2, true);
+        opens = (partition, name) -> name.equals("i0");
+        assertThat(after(SOON).next()).isEmpty();
+        opens = (partition, name) -> true;
+        assertShape(after(SOON), 1, 2);
+    }
+
+    @Test
+    void aBuildThatStallsLetsCleanupGoOnAndIsTriedAgainWithMorePatience() {
+        create(4, AUTO, false);
+        opens = (partition, name) -> partition.id() == 0 || !name.equals("i3");
+        set(AUTO, 2);
+        assertThat(after(Duration.ofMinutes(19)).next()).hasSize(2);
+
+        assertThat(after(Duration.ofMinutes(3)).next()).isEmpty();
+        assertThat(mover.problems())
+                .containsExactly("going to 2 partitions was given up after 20 minutes, and will be tried again");
+        state.consumers()
+                .forEach((name, hold) ->
+                        state = state.apply(new ConsumerCommand.Pass(name, hold.generation(), Map.of(0, 100L))));
+        assertThat(after(Duration.ofMinutes(7)).isChanging()).isTrue();
+        assertThat(state.needed(0)).isEqualTo(100);
+
+        assertThat(after(Duration.ofMinutes(39)).next()).hasSize(2);
+        opens = (partition, name) -> true;
+        assertShape(after(SOON), 2, 2);
+        assertThat(mover.problems()).isEmpty();
+    }
+
+    @Test
+    void anOrderEndsThePauseAfterABuildThatStalled() {
+        create(4, AUTO, false);
+        opens = (partition, name) -> partition.id() == 0;
+        set(AUTO, 2);
+        assertThat(after(Duration.ofMinutes(22)).next()).isEmpty();
+        opens = (partition, name) -> true;
+        set(AUTO, 2);
+        assertShape(after(SOON), 2, 2);
+    }
+
+    @Test
+    void partitionsSplitBeforeASearchCouldNotNumberTheirDocumentsWhateverWasSet() {
+        create(2, 2, false);
+        set(2, 1);
+        documents = 500_000_000;
+        assertShape(after(SOON), 1, 2);
+        documents = 900_000_000;
+        assertShape(after(Duration.ofDays(2)), 2, 2);
     }
 }

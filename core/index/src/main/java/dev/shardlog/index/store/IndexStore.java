@@ -1,8 +1,5 @@
 package dev.shardlog.index.store;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Collectors;
-import java.util.UUID;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.documents.writes.Notes;
@@ -10,6 +7,7 @@ import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -140,7 +140,8 @@ public final class IndexStore {
             }
             parents.put(name, parent);
         }
-        // A parent's lineage may change while copies are built, and those from before and after must not pass for equal.
+        // A parent's lineage may change while copies are built, and those from before and after must not pass for
+        // equal.
         String inherited = parents.values().stream()
                 .map(Checkpoint::lineage)
                 .filter(each -> !each.equals(FROM_LOG))
@@ -148,7 +149,8 @@ public final class IndexStore {
                 .collect(Collectors.joining(","));
         String lineage = inherited.isEmpty()
                 ? FROM_LOG
-                : UUID.nameUUIDFromBytes(inherited.getBytes(StandardCharsets.UTF_8)).toString();
+                : UUID.nameUUIDFromBytes(inherited.getBytes(StandardCharsets.UTF_8))
+                        .toString();
         return filled(new IndexStore(folder, options, lineage), store -> {
             Set<Integer> taken = new HashSet<>();
             for (Map.Entry<String, Checkpoint> parent : parents.entrySet()) {

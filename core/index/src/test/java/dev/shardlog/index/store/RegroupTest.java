@@ -16,7 +16,13 @@ final class RegroupTest {
     private static String lineageOfJoined(String... parents) throws IOException {
         CheckedFolder folder = new CheckedFolder(new ByteBuffersDirectory(), new PageCache(1 << 20));
         for (int shard = 0; shard < parents.length; shard++) {
-            new Checkpoint("test", parents[shard], false, Map.of(shard, new Checkpoint.Shard(1, 0)), List.of(), List.of())
+            new Checkpoint(
+                            "test",
+                            parents[shard],
+                            false,
+                            Map.of(shard, new Checkpoint.Shard(1, 0)),
+                            List.of(),
+                            List.of())
                     .write(folder, Checkpoint.nameOf(1, "of" + shard));
         }
         List<Integer> shards = IntStream.range(0, parents.length).boxed().toList();

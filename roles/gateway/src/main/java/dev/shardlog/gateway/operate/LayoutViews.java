@@ -1,11 +1,5 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.ReplicaPlacement;
-import dev.shardlog.cluster.PartitionCount;
-import dev.shardlog.cluster.Role;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
 import dev.shardlog.client.api.LayoutView;
 import dev.shardlog.client.api.LayoutView.PartitionView;
 import dev.shardlog.client.api.LayoutView.ReplicaView;
@@ -13,9 +7,15 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.CopyReports;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.PartitionCount;
+import dev.shardlog.cluster.ReplicaPlacement;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Describes the layout, and how far a change of it has come. */
 final class LayoutViews {
@@ -54,11 +54,17 @@ final class LayoutViews {
         Set<String> idle = new TreeSet<>(zones.keySet());
         layout.all().forEach(partition -> partition.holders().forEach(idle::remove));
         if (!idle.isEmpty() && layout.partitions().size() >= PartitionCount.least(state.settings(), zones)) {
-            idle.retainAll(ReplicaPlacement.choose(layout.partitions(), state.settings().replicas(), zones, Set.of()).stream()
-                    .flatMap(List::stream)
-                    .toList());
+            idle.retainAll(
+                    ReplicaPlacement.choose(
+                                    layout.partitions(), state.settings().replicas(), zones, Set.of())
+                            .stream()
+                            .flatMap(List::stream)
+                            .toList());
         }
-        return idle.stream().findFirst().map(name -> name + " has yet to be given a replica").orElse("");
+        return idle.stream()
+                .findFirst()
+                .map(name -> name + " has yet to be given a replica")
+                .orElse("");
     }
 
     private static PartitionView view(Partition partition, CopyReports reports) {

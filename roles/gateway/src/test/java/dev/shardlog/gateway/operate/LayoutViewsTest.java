@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import java.util.List;
 import java.util.Map;
