@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names the parts of the log that were only on brokers that have been declared lost. It knows only where segments were
@@ -32,7 +31,7 @@ public final class Losses {
         List<String> losses = new ArrayList<>();
         for (Shard shard : lost.isEmpty() ? List.<Shard>of() : state.shards()) {
             addEnded(losses, shard, lost);
-            addOpen(losses, shard, lost);
+            shard.chain().unended().forEach(segment -> addUnended(losses, shard, segment, lost));
         }
         return losses;
     }
@@ -56,9 +55,10 @@ public final class Losses {
         }
     }
 
-    private static void addOpen(List<String> losses, Shard shard, Set<String> lost) {
+    /** An announced segment's start is not known, but lies at or after the open one's. */
+    private static void addUnended(List<String> losses, Shard shard, Segment segment, Set<String> lost) {
         Segment open = shard.chain().open();
-        List<String> written = writtenTo(open);
+        List<String> written = writtenTo(segment);
         List<String> gone = written.stream().filter(lost::contains).sorted().toList();
         if (open == null || gone.size() < 2) {
             return;
@@ -69,8 +69,10 @@ public final class Losses {
                 .findFirst()
                 .ifPresentOrElse(
                         third -> losses.add(lastWrites(shard.number(), open.start(), names, third)),
-                        () -> losses.add("every write of shard %d from position %d on is gone: it was only on %s"
-                                .formatted(shard.number(), open.start(), names)));
+                        () -> losses.add(segment.equals(open)
+                                ? "every write of shard %d from position %d on is gone: it was only on %s"
+                                .formatted(shard.number(), open.start(), names)
+                                : "any write of shard %d since its last takeover began is gone: it was only on %s".formatted(shard.number(), names)));
     }
 
     /** What the operator accepts when one holder is left. */
@@ -89,10 +91,8 @@ public final class Losses {
                 .collect(Collectors.toSet());
     }
 
-    private static List<String> writtenTo(@Nullable Segment segment) {
-        return segment == null
-                ? List.of()
-                : segment.placement().holders().stream()
+    private static List<String> writtenTo(Segment segment) {
+        return segment.placement().holders().stream()
                         .filter(holder -> holder.incarnation() != 0)
                         .map(Holder::name)
                         .toList();

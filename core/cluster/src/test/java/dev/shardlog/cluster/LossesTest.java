@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.log.Destination;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
@@ -74,5 +75,25 @@ final class LossesTest {
         assertThat(Losses.isTailInDoubt(state, 0)).isTrue();
         assertThat(Losses.of(state))
                 .containsExactly("every write of shard 0 from position 0 on is gone: it was only on b1, b2");
+    }
+
+    @Test
+    void anAnnouncedSegmentMayHoldWritesToo() {
+        link(0, new Holder("b1", RUN), new Holder("b2", RUN), new Holder("b3", RUN));
+        join("w2", Role.WRITER, "");
+        lose("w1");
+        Placement holders = new Placement(List.of(new Holder("b4", RUN), new Holder("b5", RUN), new Holder("b6", RUN)));
+        state = state.apply(new ChainCommand.Announce(List.of(
+                Segment.announcement(0, state.shard(0).chain().epoch(), new Destination("brokers", holders)))));
+        lose("b4");
+        assertThat(Losses.of(state)).isEmpty();
+        lose("b5");
+        assertThat(Losses.of(state))
+                .singleElement()
+                .asString()
+                .startsWith("any write of shard 0 from position 0 on that had reached only b4, b5 is gone");
+        lose("b6");
+        assertThat(Losses.of(state))
+                .containsExactly("any write of shard 0 since its last takeover began is gone: it was only on b4, b5, b6");
     }
 }

@@ -184,7 +184,8 @@ public record Chain(
 
     /**
      * Tells how this chain differs from an earlier version. A segment that has moved to a copy is both removed and
-     * changed. It relies on segments leaving only at the head, and joining only at the tail.
+     * changed. An announced one counts, since it may hold released writes. It relies on segments leaving only at the
+     * head, and joining only at the tail.
      */
     public void compareWith(Chain earlier, Consumer<Segment> removed, Consumer<Segment> changed) {
         int at = 0;
@@ -198,6 +199,13 @@ public record Chain(
             }
         }
         segments.subList(at, segments.size()).forEach(changed);
+        Segment before = earlier.announced;
+        if (before != null && fate(before.id()) instanceof Fate.Dead) {
+            removed.accept(before);
+        }
+        if (announced != null && !announced.equals(before)) {
+            changed.accept(announced);
+        }
     }
 
     private @Nullable Segment storedAs(SegmentId id) {

@@ -62,6 +62,25 @@ class ChainTest {
     }
 
     @Test
+    void aComparisonNamesAnAnnouncedSegmentUntilALinkDropsIt() {
+        link(0, 0);
+        Chain earlier = chain.nextEpoch();
+        Segment announced = Segment.announcement(0, earlier.epoch(), ELSEWHERE);
+        chain = earlier.announce(announced);
+        List<Segment> removed = new ArrayList<>();
+        List<Segment> changed = new ArrayList<>();
+        chain.compareWith(earlier, removed::add, changed::add);
+        chain.nextEpoch().compareWith(chain, removed::add, changed::add);
+        assertThat(changed).containsExactly(announced);
+        assertThat(removed).isEmpty();
+
+        earlier = chain;
+        link(1, 5);
+        chain.compareWith(earlier, removed::add, changed::add);
+        assertThat(removed).containsExactly(announced);
+    }
+
+    @Test
     @Tag("trap-20")
     void noTrimPassesTheNewestDurableCheckpoint() {
         link(0, 0);

@@ -68,7 +68,7 @@ public interface Registry {
     List<Linked> segments(int shard);
 
     /**
-     * Follows the linked segments on this backend. The first call of the result gives them all. Each later one gives
+     * Follows the linked and announced segments on this backend. The first call of the result gives them all. Each later one gives
      * only those that have changed since, with those that have left as dead, and costs little while few have.
      */
     Supplier<List<Linked>> follow();

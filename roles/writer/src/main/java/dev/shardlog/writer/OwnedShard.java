@@ -62,9 +62,10 @@ final class OwnedShard {
         return log;
     }
 
+    /** Null while entries are parked: what the log says of a producer is a fence only once it has been offered those. */
     @Nullable
     ShardLog writableLog() {
-        return log != null && log.isWritable() ? log : null;
+        return log != null && log.isWritable() && parked.isEmpty() ? log : null;
     }
 
     /** When its takeover first found an end that only one broker vouches for; now, if this is the first time. */
@@ -94,8 +95,9 @@ final class OwnedShard {
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
     void offer(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {
-        if (log != null && log.isWritable() && parked.isEmpty()) {
-            log.offer(entry, reply, place, refusal);
+        ShardLog writable = writableLog();
+        if (writable != null) {
+            writable.offer(entry, reply, place, refusal);
         } else if (refusal != Verdict.OVERLOADED) {
             // A copy, so that the bytes counted are all that stays reachable.
             parked.addLast(new Parked(entry.copy(), reply, place, refusal));

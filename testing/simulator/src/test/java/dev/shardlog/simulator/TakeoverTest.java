@@ -5,6 +5,10 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.World;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.protocol.Ack;
@@ -26,6 +30,10 @@ class TakeoverTest {
 
     private static boolean isSeal(Wires.Message message) {
         return message.request().getClass().getSimpleName().startsWith("Seal");
+    }
+
+    private static boolean isAppend(Wires.Message message) {
+        return message.request().getClass().getSimpleName().matches("(Append|Upload)Blocks");
     }
 
     private static Duration longestWaitAfterAPause(String backend, Predicate<Wires.Message> held) {
@@ -73,12 +81,21 @@ class TakeoverTest {
     /** A shard whose owner is paused, and whose heir has announced a segment while its seal is held. Its link is held for good. */
     private record Announced(Scene scene, String old, String heir, Wires.Rule seals, Wires.Rule links) {
         static Announced on(String backend) {
+            return on(backend, backend);
+        }
+
+        static Announced on(String backend, String target) {
             Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 3, 3, 2), backend);
             scene.allowCleanup();
             scene.runMillis(6000);
             scene.call(0).await();
             String old = scene.owner(0);
             Wires.Rule seals = scene.world.wires().hold(message -> !message.answer() && isSeal(message));
+            if (!target.equals(backend)) {
+                scene.holdLinksOf(old);
+                scene.order(target);
+                scene.until("the new target", () -> scene.shard(0).target().equals(target));
+            }
             scene.cluster.node(old).pause();
             scene.until("an announcement", () -> scene.shard(0).chain().announced() != null);
             return new Announced(scene, old, scene.owner(0), seals, scene.holdLinksOf(scene.owner(0)));
@@ -125,8 +142,7 @@ class TakeoverTest {
         Segment announced = at.segment();
         Wires.Rule appends = scene.world
                 .wires()
-                .hold(message -> message.from().equals(at.heir())
-                        && message.request().getClass().getSimpleName().matches("(Append|Upload)Blocks"));
+                .hold(message -> message.from().equals(at.heir()) && isAppend(message));
         at.seals().lift();
         Scene.Call call = scene.call(0);
         CompletableFuture<Append.Answers> early = call.sendTo(at.heir());
@@ -141,5 +157,59 @@ class TakeoverTest {
         at.resumeAll();
         assertThat(call.await().position()).isEqualTo(1);
         assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    /** Its sender would otherwise take the answer for a fence, and send the write again to another shard. */
+    @ParameterizedTest
+    @ValueSource(strings = {BROKERS, OBJECTS})
+    void aShardThatOpensAheadOfItsLinkNeverDeniesAnEntryThatItThenLogs(String backend) {
+        Announced at = Announced.on(backend);
+        Scene scene = at.scene();
+        Scene.Call call = scene.call(0);
+        CompletableFuture<Append.Answers> parked = call.sendTo(at.heir());
+        Wires.Rule confirmations = scene.world.wires().hold(message -> message.answer() && isAppend(message));
+        at.seals().lift();
+        scene.runMillis(200);
+        assertThat(confirmations.hits()).isPositive();
+
+        // The question is next in the loop's queue after the checkpoint's confirmation.
+        scene.cluster.node(at.heir()).pause();
+        confirmations.lift();
+        scene.runMillis(2);
+        CompletableFuture<LastEntries.Found> found = scene.app
+                .network()
+                .call(World.addressOf(at.heir()), new LastEntries(call.producer, List.of(0)), HOLD);
+        scene.runMillis(2);
+        scene.cluster.node(at.heir()).resume();
+
+        scene.world.await(parked);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        assertThat(call.await().position()).isEqualTo(1);
+        assertThat(scene.world.await(found).shards()).noneMatch(last -> last.sequence() < call.sequence);
+    }
+
+    @Test
+    void twoEmptiedDisksUnderAnAnnouncedSegmentGiveNoPositionTwice() {
+        Announced at = Announced.on(OBJECTS, BROKERS);
+        Scene scene = at.scene();
+        at.seals().lift();
+        scene.call(0).await();
+        Wires.Rule third = scene.world
+                .wires()
+                .drop(message -> isAppend(message) && message.to().equals("broker-3"));
+        assertThat(scene.call(0).await().position()).isEqualTo(2);
+        assertThat(scene.shard(0).isOpen()).isFalse();
+
+        for (String broker : List.of("broker-1", "broker-2")) {
+            scene.cluster.node(broker).kill();
+            scene.cluster.start(broker, new SimDisk(scene.world.random()));
+        }
+        scene.runMillis(1500);
+        scene.cluster.node(at.heir()).kill();
+        third.lift();
+        scene.runMillis(10_000);
+
+        assertThat(scene.shard(0).isOpen()).isFalse();
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("came back with an empty disk");
     }
 }
