@@ -119,7 +119,7 @@ final class Handover {
                         || outreaches(heir, owner, shard.target(), timings.patientSilence())
                         || (isUnwritable
                                 && heir.trusted()
-                                && needed.stream().allMatch(backend -> isWritingTo(heir, backend))));
+                                && needed.stream().anyMatch(backend -> isWritingTo(heir, backend))));
     }
 
     private boolean reaches(Writer writer, String backend) {
@@ -142,6 +142,7 @@ final class Handover {
                 && (unbroken.compareTo(silence) >= 0 || unbroken.compareTo(timings.patientSilence()) >= 0);
     }
 
+    /** One needed backend is enough: a stuck owner has tried one that nobody else uses, and a ready writer suspects none. */
     private boolean isWritingTo(Writer writer, String backend) {
         Traffic traffic = Traffic.of(writer.condition(), backend);
         return traffic.writes() > 0

@@ -161,6 +161,22 @@ class StallTest {
         day.recover(heal);
     }
 
+    @ParameterizedTest
+    @MethodSource("days")
+    void aWriterWhoseKnocksPassAndWhoseAppendsDoNotLosesItsShards(String start, int seed) {
+        Day day = new Day(start, seed);
+        List<String> servers = day.cluster.names(Role.BROKER, Role.OBJECT_LOG);
+        Wires.Rule large = day.scene
+                .world
+                .wires()
+                .drop(message -> message.from().equals("writer-1")
+                        && servers.contains(message.to())
+                        && !(message.request() instanceof MetadataProtocol.Knock));
+        assertThat(day.longestWaitFor(ofSeconds(6))).isLessThan(ofSeconds(4));
+        assertThat(day.owners()).doesNotContain("writer-1");
+        day.recover(large::lift);
+    }
+
     @Test
     void theBalancerPicksNoWriterUntilItWorks() {
         Day day = new Day(BROKERS, 1);
@@ -192,6 +208,19 @@ class StallTest {
         day.scene.runMillis(1500);
         assertThat(day.owners()).isEqualTo(owners);
         day.recover(cold::lift);
+    }
+
+    @Test
+    void aWriterThatIsSlowToReachItsBackendsAtFirstKeepsItsShardsForAWhile() {
+        Day day = new Day(BROKERS, 1);
+        List<String> owners = day.owners();
+        Runnable heal = day.cut(List.of("writer-1"), day.cluster.names(Role.BROKER, Role.OBJECT_LOG), false);
+        day.cluster.reboot("writer-1");
+        day.scene.runMillis(1500);
+        assertThat(day.owners()).isEqualTo(owners);
+        assertThat(day.longestWaitFor(ofSeconds(3))).isLessThan(ofMillis(3500));
+        assertThat(day.owners()).doesNotContain("writer-1");
+        day.recover(heal);
     }
 
     @Test
