@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,12 +14,12 @@ import java.util.concurrent.CompletableFuture;
 final class AliasDownload {
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(1);
 
-    private final Network network;
+    private final Detours detours;
     private final Address writer;
     private final Map<String, Aliases.Alias> byName = new HashMap<>();
 
-    AliasDownload(Network network, Address writer) {
-        this.network = network;
+    AliasDownload(Detours detours, Address writer) {
+        this.detours = detours;
         this.writer = writer;
     }
 
@@ -29,7 +28,7 @@ final class AliasDownload {
     }
 
     private CompletableFuture<Aliases.Page> ask(String from) {
-        return network.call(writer, new Aliases.Lookup(from), PAGE_TIMEOUT);
+        return detours.call(writer, new Aliases.Lookup(from), PAGE_TIMEOUT);
     }
 
     private CompletableFuture<Aliases> take(Aliases.Page page, long version) {

@@ -1,13 +1,16 @@
 package dev.shardlog.client;
 
+import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.PeerHealth;
 import dev.shardlog.runtime.PeerHealth.Standing;
+import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Sends appends to a writer through another one while only this process's own link to it is cut, as by a firewall or a stale
+ * Sends requests to a writer through another one while only this process's own link to it is cut, as by a firewall or a stale
  * name. The cluster sees no fault then, and moves no shard. Detours are safe, since the owner drops duplicates and refuses gaps.
  */
 final class Detours {
@@ -54,14 +57,25 @@ final class Detours {
 
     CompletableFuture<Append.Answers> call(
             Address writer, Append append, Duration timeout, Consumer<Append.Answers> earlyParts) {
+        return call(writer, append, new Detour(writer, append), timeout, earlyParts);
+    }
+
+    CompletableFuture<Aliases.Page> call(Address writer, Aliases.Lookup lookup, Duration timeout) {
+        return call(writer, lookup, new Detour.ForAliases(writer, lookup), timeout, part -> {});
+    }
+
+    CompletableFuture<LastEntries.Found> call(Address writer, LastEntries question, Duration timeout) {
+        return call(writer, question, new Detour.ForLastEntries(writer, question), timeout, part -> {});
+    }
+
+    private <R> CompletableFuture<R> call(
+            Address writer, Request<R> direct, Request<R> detour, Duration timeout, Consumer<R> earlyParts) {
         Address helper = through.get(writer);
         Address first = helper == null ? writer : helper;
-        return health.watch(
-                        first,
-                        network.call(first, helper == null ? append : new Detour(writer, append), timeout, part -> {
-                            health.answered(first);
-                            earlyParts.accept(part);
-                        }))
+        return health.watch(first, network.call(first, helper == null ? direct : detour, timeout, part -> {
+                    health.answered(first);
+                    earlyParts.accept(part);
+                }))
                 .whenComplete((answers, error) -> {
                     if (error != null && helper != null && through.remove(writer, helper)) {
                         search(writer);

@@ -10,7 +10,6 @@ import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,16 +23,16 @@ final class Inquiry {
     private static final Duration PAUSE = Duration.ofMillis(10);
 
     private final Loop loop;
-    private final Network network;
+    private final Detours detours;
     private final Router router;
     private final ProducerId producer;
     private final BitSet open;
     private final long aliases;
     private final Map<Integer, LastEntries.Last> found = new TreeMap<>();
 
-    Inquiry(Loop loop, Network network, Router router, ProducerId producer, BitSet shards, long aliases) {
+    Inquiry(Loop loop, Detours detours, Router router, ProducerId producer, BitSet shards, long aliases) {
         this.loop = loop;
-        this.network = network;
+        this.detours = detours;
         this.router = router;
         this.producer = producer;
         this.open = (BitSet) shards.clone();
@@ -66,7 +65,7 @@ final class Inquiry {
     }
 
     private CompletableFuture<Done> ask(Address writer, List<Integer> shards) {
-        return network.call(
+        return detours.call(
                         writer,
                         new LastEntries(producer, shards),
                         loop.timings().writerLookup())

@@ -163,7 +163,6 @@ public final class Router {
     private record Target(int writer, Duration timeout, long aliases) {}
 
     private final Loop loop;
-    private final Network network;
     private final Detours detours;
     private final Trigger flush;
     private final ArrayDeque<ShardQueue> scheduled = new ArrayDeque<>();
@@ -181,7 +180,6 @@ public final class Router {
 
     public Router(Loop loop, Network network, Routes routes) {
         this.loop = loop;
-        this.network = network;
         this.routes = routes;
         this.detours = new Detours(loop, network, this::routes, this::resendTo);
         this.flush = new Trigger(loop, LINGER, this::flush);
@@ -270,7 +268,7 @@ public final class Router {
 
     CompletableFuture<Map<Integer, LastEntries.Last>> inquire(
             ProducerId producer, BitSet shards, long version, long deadlineNs) {
-        return new Inquiry(loop, network, this, producer, shards, version).run(deadlineNs);
+        return new Inquiry(loop, detours, this, producer, shards, version).run(deadlineNs);
     }
 
     /** Any thread may call. */
@@ -279,7 +277,7 @@ public final class Router {
     }
 
     CompletableFuture<Done> fetchAliases(Address writer) {
-        return new AliasDownload(network, writer).run().thenApply(fetched -> {
+        return new AliasDownload(detours, writer).run().thenApply(fetched -> {
             update(fetched);
             return Done.DONE;
         });

@@ -2,6 +2,7 @@ package dev.shardlog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.testkit.SimNode;
@@ -23,7 +24,8 @@ class AliasDownloadTest {
                                         ? new Aliases.Page(new Aliases(2, Map.of()), "shop")
                                         : new Aliases.Page(new Aliases(3, Map.of()), null)));
 
-        assertThatThrownBy(() -> world.await(new AliasDownload(app.network(), writer.address()).run()))
+        Detours detours = new Detours(app, app.network(), () -> fail("the link works"), detoured -> {});
+        assertThatThrownBy(() -> world.await(new AliasDownload(detours, writer.address()).run()))
                 .hasMessageContaining("changed while");
     }
 }

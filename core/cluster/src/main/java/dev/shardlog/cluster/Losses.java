@@ -69,10 +69,12 @@ public final class Losses {
                 .findFirst()
                 .ifPresentOrElse(
                         third -> losses.add(lastWrites(shard.number(), open.start(), names, third)),
-                        () -> losses.add(segment.equals(open)
-                                ? "every write of shard %d from position %d on is gone: it was only on %s"
-                                .formatted(shard.number(), open.start(), names)
-                                : "any write of shard %d since its last takeover began is gone: it was only on %s".formatted(shard.number(), names)));
+                        () -> losses.add(
+                                segment.equals(open)
+                                        ? "every write of shard %d from position %d on is gone: it was only on %s"
+                                                .formatted(shard.number(), open.start(), names)
+                                        : "any write of shard %d since its last takeover began is gone: it was only on %s"
+                                                .formatted(shard.number(), names)));
     }
 
     /** What the operator accepts when one holder is left. */
@@ -93,8 +95,8 @@ public final class Losses {
 
     private static List<String> writtenTo(Segment segment) {
         return segment.placement().holders().stream()
-                        .filter(holder -> holder.incarnation() != 0)
-                        .map(Holder::name)
-                        .toList();
+                .filter(holder -> holder.incarnation() != 0)
+                .map(Holder::name)
+                .toList();
     }
 }

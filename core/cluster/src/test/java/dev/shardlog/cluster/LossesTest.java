@@ -83,8 +83,8 @@ final class LossesTest {
         join("w2", Role.WRITER, "");
         lose("w1");
         Placement holders = new Placement(List.of(new Holder("b4", RUN), new Holder("b5", RUN), new Holder("b6", RUN)));
-        state = state.apply(new ChainCommand.Announce(List.of(
-                Segment.announcement(0, state.shard(0).chain().epoch(), new Destination("brokers", holders)))));
+        state = state.apply(new ChainCommand.Announce(
+                List.of(Segment.announcement(0, state.shard(0).chain().epoch(), new Destination("brokers", holders)))));
         lose("b4");
         assertThat(Losses.of(state)).isEmpty();
         lose("b5");
@@ -94,6 +94,7 @@ final class LossesTest {
                 .startsWith("any write of shard 0 from position 0 on that had reached only b4, b5 is gone");
         lose("b6");
         assertThat(Losses.of(state))
-                .containsExactly("any write of shard 0 since its last takeover began is gone: it was only on b4, b5, b6");
+                .containsExactly(
+                        "any write of shard 0 since its last takeover began is gone: it was only on b4, b5, b6");
     }
 }

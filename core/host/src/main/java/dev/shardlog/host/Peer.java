@@ -222,8 +222,7 @@ final class Peer {
                 LOG.warn("cannot talk to {}: {}", address, why.getMessage());
             }
             // A client's wrong token is final. A stranger at a peer's address, or a certificate that has ended, comes
-            // to light
-            // before the challenge, and is one more way for that peer to be down.
+            // to light before the challenge, and is one more way for that peer to be down.
             boolean denied = why.kind() == Failure.Kind.DENIED && !dialer.asNode() && challenge != null;
             fail(
                     List.copyOf(calls.keySet()),

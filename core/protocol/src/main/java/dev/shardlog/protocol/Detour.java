@@ -13,6 +13,19 @@ import org.jspecify.annotations.Nullable;
  */
 @WireName("writer.detour")
 public record Detour(Address to, @Nullable Append append) implements Request<Append.Answers>, Request.FromClient {
+    /** The same for a page of that writer's aliases. */
+    @WireName("writer.detour-aliases")
+    public record ForAliases(Address to, Aliases.Lookup lookup) implements Request<Aliases.Page>, Request.FromClient {
+        @Override
+        public boolean writes() {
+            return lookup.writes();
+        }
+    }
+
+    /** The same for a question that only a node may ask. */
+    @WireName("writer.detour-last-entries")
+    public record ForLastEntries(Address to, LastEntries question) implements Request<LastEntries.Found> {}
+
     @Override
     public void refuseWhatOnlyNodesMay() {
         if (append != null) {

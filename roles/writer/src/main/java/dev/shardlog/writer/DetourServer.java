@@ -8,13 +8,14 @@ import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Detour;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Passes on the appends of a client that does not reach their shards' owner. The network bounds what is queued for that one. */
+/** Passes on the requests of a client that does not reach their shards' owner. The network bounds what is queued for that one. */
 final class DetourServer {
     /** The owner answers every entry within two seconds of its arrival. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -29,11 +30,25 @@ final class DetourServer {
         this.self = self;
     }
 
-    CompletableFuture<Append.Answers> pass(Detour detour, Consumer<Append.Answers> earlyParts) {
-        Member owner = metadata.state().members(Role.WRITER).stream()
-                .filter(writer -> writer.up() && writer.address().equals(detour.to()))
+    void serve() {
+        network.serveInParts(Detour.class, this::pass);
+        network.serve(
+                Detour.ForAliases.class,
+                detour -> network.call(writerAt(detour.to()).address(), detour.lookup(), TIMEOUT));
+        network.serve(
+                Detour.ForLastEntries.class,
+                detour -> network.call(writerAt(detour.to()).address(), detour.question(), TIMEOUT));
+    }
+
+    private Member writerAt(Address address) {
+        return metadata.state().members(Role.WRITER).stream()
+                .filter(writer -> writer.up() && writer.address().equals(address))
                 .findFirst()
-                .orElseThrow(() -> Failure.retryable("no running writer has the address " + detour.to()));
+                .orElseThrow(() -> Failure.retryable("no running writer has the address " + address));
+    }
+
+    private CompletableFuture<Append.Answers> pass(Detour detour, Consumer<Append.Answers> earlyParts) {
+        Member owner = writerAt(detour.to());
         Append append = detour.append();
         if (append != null) {
             return network.call(owner.address(), append, TIMEOUT, earlyParts);

@@ -13,7 +13,6 @@ import dev.shardlog.log.ChainReader;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
 import dev.shardlog.protocol.Append;
-import dev.shardlog.protocol.Detour;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.reader.ClaimTails;
@@ -92,7 +91,7 @@ public final class Writer {
                 loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
-        network.serveInParts(Detour.class, new DetourServer(network, metadata, presence.name())::pass);
+        new DetourServer(network, metadata, presence.name()).serve();
         aliases.serve(network);
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);

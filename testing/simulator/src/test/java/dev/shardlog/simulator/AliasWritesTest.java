@@ -402,4 +402,28 @@ class AliasWritesTest {
                 .isEqualTo(one.getFirst().to("new").shard(6))
                 .isNotZero();
     }
+
+    private void cutFromOwnerOfShardZero(String node) {
+        Partition.of(List.of(node), List.of(scene.cluster.state().shard(0).owner()), true)
+                .impose(scene.cluster);
+    }
+
+    @Test
+    void aProducerLearnsTheAliasesThroughItsDetour() {
+        scene.change(pointing("old"));
+        cutFromOwnerOfShardZero("java");
+        List<Write> one = List.of(Write.upsert("catalog", scene.clients.idIn(0), "{}"));
+        CompletableFuture<List<Ack>> acks = scene.producer("java").append(one);
+        scene.world.runFor(Duration.ofSeconds(2));
+        assertThat(acks).isCompleted();
+    }
+
+    @Test
+    void aGatewayThatIsCutFromOneWriterWritesThroughAnAliasThatHasMoved() {
+        scene.change(pointing("old"));
+        scene.change(pointing("new"));
+        append(first, 1, scene.writes("other", 30));
+        cutFromOwnerOfShardZero("gateway-1");
+        assertThat(indexesOf(writes, append(first, 2, writes))).containsOnly("new");
+    }
 }

@@ -5,20 +5,20 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import dev.shardlog.testkit.SimDisk;
-import dev.shardlog.testkit.World;
-import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -140,9 +140,7 @@ class TakeoverTest {
         Announced at = Announced.on(backend);
         Scene scene = at.scene();
         Segment announced = at.segment();
-        Wires.Rule appends = scene.world
-                .wires()
-                .hold(message -> message.from().equals(at.heir()) && isAppend(message));
+        Wires.Rule appends = scene.world.wires().hold(message -> message.from().equals(at.heir()) && isAppend(message));
         at.seals().lift();
         Scene.Call call = scene.call(0);
         CompletableFuture<Append.Answers> early = call.sendTo(at.heir());
@@ -176,9 +174,8 @@ class TakeoverTest {
         scene.cluster.node(at.heir()).pause();
         confirmations.lift();
         scene.runMillis(2);
-        CompletableFuture<LastEntries.Found> found = scene.app
-                .network()
-                .call(World.addressOf(at.heir()), new LastEntries(call.producer, List.of(0)), HOLD);
+        CompletableFuture<LastEntries.Found> found =
+                scene.app.network().call(World.addressOf(at.heir()), new LastEntries(call.producer, List.of(0)), HOLD);
         scene.runMillis(2);
         scene.cluster.node(at.heir()).resume();
 
