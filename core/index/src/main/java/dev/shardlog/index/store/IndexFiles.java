@@ -2,6 +2,8 @@ package dev.shardlog.index.store;
 
 import dev.shardlog.index.files.CheckedFolder;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.IndexWriter;
@@ -30,6 +32,28 @@ public final class IndexFiles {
         } catch (IOException absentOrDamaged) {
             return false;
         }
+    }
+
+    /** See {@link IndexStore#verify}. */
+    static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
+        List<String> all = Checkpoint.namesIn(folder);
+        Set<String> names = new HashSet<>();
+        if (all.isEmpty()) {
+            names.addAll(new OldIndex(folder).filesOf(clusterId, shards));
+        } else {
+            Checkpoint newest = Checkpoint.read(folder, all.getLast());
+            if (!newest.clusterId().equals(clusterId)
+                    || !newest.shards().keySet().equals(Set.copyOf(shards))) {
+                throw new IOException("the files are of cluster " + newest.clusterId() + ", shards "
+                        + newest.shards().keySet());
+            }
+            names.add(all.getLast());
+            names.addAll(newest.files());
+        }
+        for (String name : names) {
+            folder.verify(name);
+        }
+        keepOnly(folder, names);
     }
 
     public static void keepOnly(Directory folder, Set<String> names) throws IOException {

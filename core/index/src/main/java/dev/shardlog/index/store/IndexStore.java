@@ -1,8 +1,6 @@
 package dev.shardlog.index.store;
 
-import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.Documents;
-import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.files.CheckedFolder;
@@ -35,7 +33,7 @@ public final class IndexStore {
     /** About a millisecond's work. */
     private static final int INSTALLED_AT_ONCE = 512;
 
-    private static final long LEAST_JOB_BYTES = 1 << 20;
+    static final long LEAST_JOB_BYTES = 1 << 20;
     private static final long MOST_JOB_BYTES = 32 << 20;
     private static final int MOST_RELIEFS = 2;
 
@@ -90,24 +88,7 @@ public final class IndexStore {
 
     /** Throws unless the newest checkpoint is of these shards, and every byte of it verifies. Deletes all else. */
     public static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
-        List<String> all = Checkpoint.namesIn(folder);
-        Set<String> names = new HashSet<>();
-        if (all.isEmpty()) {
-            names.addAll(new OldIndex(folder).filesOf(clusterId, shards));
-        } else {
-            Checkpoint newest = Checkpoint.read(folder, all.getLast());
-            if (!newest.clusterId().equals(clusterId)
-                    || !newest.shards().keySet().equals(Set.copyOf(shards))) {
-                throw new IOException("the files are of cluster " + newest.clusterId() + ", shards "
-                        + newest.shards().keySet());
-            }
-            names.add(all.getLast());
-            names.addAll(newest.files());
-        }
-        for (String name : names) {
-            folder.verify(name);
-        }
-        IndexFiles.keepOnly(folder, names);
+        IndexFiles.verify(folder, clusterId, shards);
     }
 
     /** Opens a folder that is empty or has been {@linkplain #verify verified}. An earlier release's index is migrated first. */
@@ -189,44 +170,12 @@ public final class IndexStore {
         });
     }
 
-    /** Indexes every document again. The old files stay until the new ones are a checkpoint, so a crash only loses time. */
+    /** The old files stay until the new ones are a checkpoint, so a crash only loses time. */
     private void migrate(OldIndex old) throws IOException {
         opened = old.positions();
         inherited = true;
-        old.forEach((shard, scope, document) -> {
-            Mapping mapping = scope.equals(Notes.INDEX)
-                    ? Notes.MAPPING
-                    : options.mappings().apply(scope);
-            if (mapping != null) {
-                table.put(shard, mapping, document.id(), document);
-            }
-            if (pending.bytes() >= Math.max(LEAST_JOB_BYTES, options.pendingBytes())) {
-                indexNow();
-            }
-        });
-        indexNow();
+        new Migration(this, options).fillFrom(old);
         startOver();
-    }
-
-    private void indexNow() throws IOException {
-        publish(opened);
-        List<SegmentJob> jobs = new ArrayList<>();
-        long share = pending.bytes() / Runtime.getRuntime().availableProcessors();
-        for (SegmentJob job = freeze(share); job != null; job = freeze(share)) {
-            jobs.add(job);
-        }
-        while (!jobs.isEmpty()) {
-            for (StoredSegment built : SegmentJob.runAll(jobs, options.mostFieldsInMerge())) {
-                install(built);
-            }
-            while (installSome()) {
-                // Nothing else waits for this thread yet.
-            }
-            publish(opened);
-            deleteUnusedFiles();
-            SegmentJob merge = nextMerge();
-            jobs = merge == null ? List.of() : List.of(merge);
-        }
     }
 
     /** Writes a checkpoint, and deletes all that it does not name. */

@@ -7,6 +7,6 @@
  *
  * <p>The {@code SegmentPlanner} hands out jobs, by the {@code MergeRules}, which the {@code SegmentBuilder} runs on other
  * threads. {@code Schema} says how documents lie in Lucene. {@code Checkpoints} saves and restores the table, and
- * {@code OldIndex} reads what earlier releases stored.
+ * {@code OldIndex} reads what earlier releases stored, for a {@code Migration}.
  */
 package dev.shardlog.index.store;
