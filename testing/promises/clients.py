@@ -77,8 +77,8 @@ class Clients:
             "writes": [write | {"doc": with_pad(write.get("doc"))} for write in op["writes"]],
         }
         result = self.api.attempt("POST", f"/{op['index']}/_append", body, node=node)
-        op["tries"].append(brief(result, acks=result["body"].get("acks")))
-        return op["tries"][-1]
+        op["tries"].append(tried := brief(result, acks=result["body"].get("acks")))
+        return tried
 
     def finish_append(self, op):
         while (tried := self.try_append(op))["status"] in TRANSIENT and not self.abandoning.is_set():
