@@ -3,6 +3,7 @@ package dev.shardlog.metadata;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Membership;
@@ -11,9 +12,11 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,20 +52,25 @@ final class MembershipTest {
         return observer.state().version();
     }
 
+    private int ownerOfShardZero() {
+        return Integer.parseInt(observer.state().shard(0).owner().substring(1));
+    }
+
     @Test
     void aSilentWriterIsDownWithinHalfASecondAndUpWhenItSpeaks() {
         warmUp();
-        nodes.getFirst().pause();
+        int owner = ownerOfShardZero();
+        nodes.get(owner).pause();
         rig.runMillis(290);
-        assertThat(listed(0).up()).isTrue();
+        assertThat(listed(owner).up()).isTrue();
         rig.runMillis(160);
-        assertThat(listed(0).liveness()).isEqualTo(Liveness.DOWN);
-        assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w0"));
+        assertThat(listed(owner).liveness()).isEqualTo(Liveness.DOWN);
+        assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w" + owner));
 
-        nodes.getFirst().resume();
+        nodes.get(owner).resume();
         rig.runMillis(50);
-        assertThat(listed(0).up()).isTrue();
-        assertThat(listed(0).incarnation()).isEqualTo(writers.getFirst().incarnation());
+        assertThat(listed(owner).up()).isTrue();
+        assertThat(listed(owner).incarnation()).isEqualTo(writers.get(owner).incarnation());
     }
 
     @Test
@@ -159,6 +167,23 @@ final class MembershipTest {
         MetadataClient client = rig.client(rig.world.start("w-other"));
         rig.write(client, 0, 3);
         assertThat(rig.world.await(client.sync()).fences()).hasSize(3);
+    }
+
+    /** Its old connections still work, so nothing else shows that no client can make a new one. */
+    @Test
+    void aWriterWhoseCertificateHasEndedLosesItsShards() {
+        warmUp();
+        Map<String, Long> figures = new TreeMap<>();
+        new Contact(Duration.ZERO, Duration.ofSeconds(10)).report("brokers", figures);
+        writers.forEach(writer -> writer.report(new Condition("", Map.copyOf(figures))));
+        rig.runMillis(1000);
+        int owner = ownerOfShardZero();
+
+        figures.put(Condition.CERTIFICATE_ENDED, 1L);
+        writers.get(owner).report(new Condition("", figures));
+        rig.runMillis(500);
+        assertThat(listed(owner).up()).isTrue();
+        assertThat(observer.state().shards()).noneMatch(shard -> shard.owner().equals("w" + owner));
     }
 
     @Test
