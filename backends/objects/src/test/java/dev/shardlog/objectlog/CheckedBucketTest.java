@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import dev.shardlog.runtime.Condition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -100,6 +101,13 @@ class CheckedBucketTest {
         assertThat(problemsAfter(30, "one")).isEmpty();
         assertThat(problemsAfter(0, "other")).contains("wrong bucket");
         assertThat(wrong.objects()).isEmpty();
+    }
+
+    @Test
+    void aNodesOwnProblemIsReportedOnce() {
+        CheckedBucket bucket = (CheckedBucket) start("one", right);
+        bucket.presence().report(new Condition("", Map.of(), List.of("short of memory")));
+        assertThat(problemsAfter(1, "one")).isEqualTo("short of memory");
     }
 
     @Test

@@ -9,8 +9,8 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Presence;
 import dev.shardlog.runtime.Register;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -215,10 +215,6 @@ public final class CheckedBucket implements Bucket {
 
     private void report(Condition condition) {
         reported = condition;
-        List<String> problems = new ArrayList<>(condition.problems());
-        if (!fault.isEmpty()) {
-            problems.add(Condition.BUCKET_PROBLEM + fault);
-        }
-        presence.report(condition.with(condition.figures(), problems));
+        presence.report(fault.isEmpty() ? condition : condition.with(Map.of(), List.of(Condition.BUCKET_PROBLEM + fault)));
     }
 }
