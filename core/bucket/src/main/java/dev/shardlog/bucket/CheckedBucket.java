@@ -215,6 +215,7 @@ public final class CheckedBucket implements Bucket {
 
     private void report(Condition condition) {
         reported = condition;
-        presence.report(fault.isEmpty() ? condition : condition.with(Map.of(), List.of(Condition.BUCKET_PROBLEM + fault)));
+        presence.report(
+                fault.isEmpty() ? condition : condition.with(Map.of(), List.of(Condition.BUCKET_PROBLEM + fault)));
     }
 }
