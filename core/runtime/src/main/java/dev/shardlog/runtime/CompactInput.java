@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the values of a {@link CompactCodec}, which finds these methods by name. Each throws {@code INVALID} unless the bytes hold its value. */
 final class CompactInput {
+    /** Lists within lists may each claim all the bytes that are left. */
+    private static final int MAX_RESERVED = 1024;
+
     private final byte[] bytes;
     private final int end;
     private int at;
@@ -104,7 +107,7 @@ final class CompactInput {
 
     List<Object> list(MethodHandle elements) throws Throwable {
         int count = count();
-        List<Object> list = count == 0 ? List.of() : new ArrayList<>(count);
+        List<Object> list = count == 0 ? List.of() : new ArrayList<>(Math.min(count, MAX_RESERVED));
         for (; count > 0; count--) {
             list.add(within(elements));
         }

@@ -3,6 +3,7 @@ package dev.shardlog.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -97,5 +98,17 @@ class CompactCodecTest {
         }
         byte[] deep = Wire.encode(with(new byte[0], tree));
         assertThatThrownBy(() -> Wire.decode(deep, Everything.class)).hasMessageContaining("nested too deeply");
+    }
+
+    @Test
+    void nestedListsThatEachClaimTheWholeMessageDoNotFillTheHeap() {
+        byte[] sound = Wire.encode(with(new byte[0], new Leaf()));
+        byte[] forkOfFourMillion = {0, (byte) 0x80, (byte) 0x80, (byte) 0x80, 4};
+        ByteBuffer message = ByteBuffer.allocate(5 << 20).put(sound, 0, sound.length - 1);
+        for (int level = 0; level < Codecs.DEPTH; level++) {
+            message.put(forkOfFourMillion);
+        }
+        assertThatThrownBy(() -> Wire.decode(message.array(), Everything.class))
+                .hasMessageContaining("nested too deeply");
     }
 }
