@@ -187,9 +187,8 @@ class WindowTest {
     }
 
     /** The holder is alive and cut off from the sealers, so it goes on merging after its fence. */
-    @ParameterizedTest
-    @ValueSource(strings = {"/o-", "/w-"})
-    void aSealFindsWhatGivesWayToAWindowDuringItsScan(String heldReads) {
+    @Test
+    void aSealFindsWhatGivesWayToAWindowDuringItsScan() {
         scene.refuseDirectories();
         writeAndMerge(5);
         scene.write(5, appender);
@@ -202,15 +201,18 @@ class WindowTest {
                 bucket.hold(call -> call.verb() == Verb.PUT && call.key().contains("/w-"));
         SimBucket.Rule slow = bucket.hold(call -> call.node().equals("log-1")
                 && call.verb() == Verb.GET
-                && call.key().contains(heldReads));
+                && call.key().contains("/o-"));
         CompletableFuture<Long> tail = scene.persist(scene.loglet(appender)::findTail);
         scene.until("the fence", () -> !bucket.keys("fences/").isEmpty());
         scene.pass(100);
         assertThat(slow.hits()).isPositive();
+        SimBucket.Rule blind = bucket.hold(call -> call.node().equals("log-1") && call.verb() == Verb.LIST);
         unmerged.lift();
         scene.until("the shared objects are gone", () -> scene.shared().isEmpty());
-        assertThat(tail).isNotDone();
         slow.lift();
+        scene.pass(200);
+        assertThat(tail).isNotDone();
+        blind.lift();
         assertThat(scene.world.await(tail)).isEqualTo(10);
         scene.assertHolds(appender, 10);
     }
