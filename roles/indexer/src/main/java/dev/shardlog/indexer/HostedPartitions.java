@@ -174,7 +174,8 @@ final class HostedPartitions {
         loop.detach(onChores(around.folders()::list)
                 .thenCompose(folders -> around.metadata().sync().thenAccept(state -> {
                     follow(around.metadata().state());
-                    folders.stream().filter(id -> !hosted.containsKey(id)).forEach(this::delete);
+                    // Metadata that has never given out an id, such as an empty store's, says nothing about it.
+                    folders.stream().filter(id -> id < layout.unusedId() && !hosted.containsKey(id)).forEach(this::delete);
                 })));
     }
 

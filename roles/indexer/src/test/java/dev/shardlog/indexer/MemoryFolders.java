@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,11 @@ final class MemoryFolders implements IndexFolders {
         return folders.computeIfAbsent(
                 partition,
                 id -> new ByteBuffersDirectory(NoLockFactory.INSTANCE, ByteBuffersDataOutput::new, this::keep));
+    }
+
+    @Override
+    public Set<Integer> list() {
+        return Set.copyOf(folders.keySet());
     }
 
     private IndexInput keep(String name, ByteBuffersDataOutput written) {
