@@ -175,7 +175,9 @@ final class HostedPartitions {
                 .thenCompose(folders -> around.metadata().sync().thenAccept(state -> {
                     follow(around.metadata().state());
                     // Metadata that has never given out an id, such as an empty store's, says nothing about it.
-                    folders.stream().filter(id -> id < layout.unusedId() && !hosted.containsKey(id)).forEach(this::delete);
+                    folders.stream()
+                            .filter(id -> id < layout.unusedId() && !hosted.containsKey(id))
+                            .forEach(this::delete);
                 })));
     }
 

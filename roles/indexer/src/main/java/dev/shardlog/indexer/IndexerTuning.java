@@ -2,6 +2,7 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.query.model.SearchMemory;
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * An indexer's sizes and periods.
@@ -23,6 +24,8 @@ public record IndexerTuning(
         long searchBytes,
         long fieldBytes,
         long changedBytes) {
+    private static final long USUAL_WRITE_BYTES = 1024;
+
     /** For an indexer that holds little. */
     public IndexerTuning(Duration refreshPeriod, long bufferBytes, long cacheBytes, int searchLanes, int packBytes) {
         this(refreshPeriod, bufferBytes, cacheBytes, searchLanes, packBytes, 256 << 20, 1 << 30, 4 * bufferBytes);
@@ -54,5 +57,13 @@ public record IndexerTuning(
                 SearchMemory.shareOf(heapBytes),
                 heapBytes * 7 / 10,
                 heapBytes / 3);
+    }
+
+    /** Whether replaying from some positions to these tails takes longer than copying what the writes have changed. */
+    boolean isFarBehind(Map<Integer, Long> positions, Map<Integer, Long> tails) {
+        long writes = tails.entrySet().stream()
+                .mapToLong(tail -> tail.getValue() - positions.getOrDefault(tail.getKey(), 0L))
+                .sum();
+        return writes > bufferBytes / USUAL_WRITE_BYTES;
     }
 }

@@ -13,7 +13,6 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,9 +22,6 @@ import java.util.function.Predicate;
 final class PeerRecovery {
     /** After a failure, so that the other sources get their turn. */
     private static final Duration PAUSE = Duration.ofSeconds(5);
-
-    /** Replaying more than a buffer of writes of this size takes longer than copying what they have changed. */
-    private static final long USUAL_WRITE_BYTES = 1024;
 
     private final IndexerContext around;
     private final Loop loop;
@@ -63,9 +59,10 @@ final class PeerRecovery {
                         ? completedFuture(false)
                         : around.log()
                                 .tails(partition.shards())
-                                .thenCompose(tails -> isFarBehind(local.get(), tails)
-                                        ? borrow(lenders, local.get().lineage()::equals, true)
-                                        : completedFuture(false)))
+                                .thenCompose(tails ->
+                                        around.tuning().isFarBehind(local.get().positions(), tails)
+                                                ? borrow(lenders, local.get().lineage()::equals, true)
+                                                : completedFuture(false)))
                 .exceptionally(error -> false);
     }
 
@@ -82,13 +79,6 @@ final class PeerRecovery {
                         false)
                 .exceptionally(error -> false)
                 .whenComplete((copied, error) -> triedNs = loop.nowNs());
-    }
-
-    private boolean isFarBehind(CheckpointSummary local, Map<Integer, Long> tails) {
-        long writes = tails.entrySet().stream()
-                .mapToLong(tail -> tail.getValue() - local.positions().getOrDefault(tail.getKey(), 0L))
-                .sum();
-        return writes > around.tuning().bufferBytes() / USUAL_WRITE_BYTES;
     }
 
     private CompletableFuture<Boolean> borrow(List<Member> lenders, Predicate<String> lineages, boolean keepsOld) {

@@ -68,6 +68,7 @@ final class Recovery {
     private final long bufferBytes;
     private final Consumer<String> progress;
     private final PeerRecovery peers;
+    private final FreshSeeds parents;
 
     /** Only the lane draws from it. */
     private final SplittableRandom seeds;
@@ -90,6 +91,7 @@ final class Recovery {
         this.bufferBytes = bufferBytes;
         this.progress = progress;
         this.peers = new PeerRecovery(around, partition, this::onFiles, this::folder, progress);
+        this.parents = new FreshSeeds(around, partition);
         this.seeds = new SplittableRandom(loop.random().nextLong());
         this.localAttempts = tryLocal ? LOCAL_ATTEMPTS : 0;
     }
@@ -193,7 +195,7 @@ final class Recovery {
     private CompletableFuture<Opened> fromBucketOrLog(ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
         if (state.layout().isBuilding(partition.id()) && (snapshot == null || snapshot.damaged())) {
-            return fromParents(state);
+            return parents.require(state).thenCompose(fresh -> fromParents(state));
         }
         if (snapshot == null) {
             // With no snapshot, no indexer has let cleanup pass position 0.

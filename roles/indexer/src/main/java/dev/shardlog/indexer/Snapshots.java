@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.index.store.IndexStore;
@@ -65,6 +66,12 @@ final class Snapshots {
     private double shareOfPeriod;
 
     private boolean urgent;
+
+    /** The first id of the partitions that were last seen being built, and how far this one had come by then. */
+    private int buildId = -1;
+
+    private long[] appliedAtBuild = {};
+    private boolean wantedAsSeed;
     private boolean uploading;
     private boolean committing;
     private int failedUploads;
@@ -90,6 +97,7 @@ final class Snapshots {
         // A split or a join of partitions waits for the first snapshots of the new ones.
         urgent = Lineage.of(replica.store(), current) == Lineage.LEADS
                 || (current == null && state.layout().isBuilding(partition.id()));
+        wantedAsSeed = isOlderThanBuild(state.layout(), replica, covered);
         boolean useful = isDamaged() || urgent || !Arrays.equals(replica.applied(), covered);
         if (useful) {
             if (loop.hasElapsed(usefulNs, PAUSE)) {
@@ -104,6 +112,18 @@ final class Snapshots {
         } else if (!uploading && loop.hasElapsed(waitingSinceNs, waitBeforeUpload(state, periodMillis))) {
             upload(replica);
         }
+    }
+
+    /** New partitions start from this one's snapshot, and each of their copies would have to replay all that it lacks. */
+    private boolean isOlderThanBuild(Layout layout, Replica replica, long[] covered) {
+        if (layout.next().isEmpty() || layout.isBuilding(partition.id())) {
+            return false;
+        }
+        if (buildId != layout.next().getFirst().id()) {
+            buildId = layout.next().getFirst().id();
+            appliedAtBuild = replica.applied();
+        }
+        return !Positions.reach(covered, appliedAtBuild);
     }
 
     List<String> problems() {
@@ -154,7 +174,7 @@ final class Snapshots {
         if (isDamaged()) {
             return Duration.ofMillis(LEAST_PERIOD_MILLIS + queuedMillis);
         }
-        if (urgent) {
+        if (urgent || (wantedAsSeed && turn == 0)) {
             return Duration.ofMillis(turn == 0 ? LEAD_MILLIS : LEAD_MILLIS + LEAST_PERIOD_MILLIS + queuedMillis);
         }
         if (turn == 0) {

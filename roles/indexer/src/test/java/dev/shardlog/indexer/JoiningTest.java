@@ -3,22 +3,35 @@ package dev.shardlog.indexer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Layout;
 import dev.shardlog.cluster.LayoutCommand;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.testkit.Wires;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class JoiningTest {
+    private static void buildOnePartition(Rig rig) {
+        Layout resized = rig.state.layout().resizedTo(1);
+        Partition whole = resized.next().getFirst();
+        rig.commit(new LayoutCommand.Rearrange(resized.withNext(
+                List.of(new Partition(whole.id(), whole.shards(), List.of("indexer-1", "indexer-2"))))));
+        rig.world.runUntil(Duration.ofMinutes(2), "a snapshot", () -> Snapshot.of(rig.state, whole) != null);
+        rig.awaitReady();
+    }
+
     @Test
     void aCallerThatHasNotHeardOfAJoinStillGetsEachShardOnce() {
         Rig rig = new Rig(1, 4, 2).startAll();
@@ -27,12 +40,7 @@ final class JoiningTest {
         }
         rig.refresh("shop");
         rig.awaitCleanup();
-        Layout resized = rig.state.layout().resizedTo(1);
-        Partition whole = resized.next().getFirst();
-        rig.commit(new LayoutCommand.Rearrange(resized.withNext(
-                List.of(new Partition(whole.id(), whole.shards(), List.of("indexer-1", "indexer-2"))))));
-        rig.world.runUntil(Duration.ofMinutes(1), "a snapshot", () -> Snapshot.of(rig.state, whole) != null);
-        rig.awaitReady();
+        buildOnePartition(rig);
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(100);
 
         rig.cutFromMetadata.add("gateway");
@@ -96,5 +104,41 @@ final class JoiningTest {
 
     private static Wires.Rule hold(Rig rig, Class<?> requests) {
         return rig.world.wires().hold(message -> requests.isInstance(message.request()));
+    }
+
+    @Test
+    void aMetadataStoreThatHasNoClusterDeletesNoFiles() throws IOException {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.append(Write.upsert("shop", "p", "{}"));
+        rig.awaitCleanup();
+        MemoryFolders disk = rig.disks.get("indexer-1");
+        rig.restart("indexer-1", disk);
+        rig.state = ClusterState.UNCREATED;
+
+        rig.world.runFor(Duration.ofMinutes(2));
+
+        assertThat(disk.open(0).listAll()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJoinStartsFromFreshSnapshotsOrElseFromTheLog(boolean parentsCanUpload) {
+        Rig rig = new Rig(1, 4, 2).startAll();
+        rig.commit(new SettingsCommand.Configure(null, Duration.ofDays(2).toMillis()));
+        rig.world.runFor(Duration.ofSeconds(1));
+        rig.bucket.refuse(call -> !parentsCanUpload && call.key().matches("snapshots/[0-3]/.*"));
+        for (int id = 0; id < 2000; id++) {
+            rig.append(Write.upsert("shop", "p" + id % 100, "{\"n\":" + id + "}"));
+        }
+        rig.refresh("shop");
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(rig.state.values(Snapshot.PREFIX)).isEmpty();
+        rig.recordsRead = 0;
+
+        buildOnePartition(rig);
+
+        assertThat(rig.recordsRead > 0).isEqualTo(!parentsCanUpload);
+        rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
+        rig.assertAgreesWithModel("shop");
     }
 }

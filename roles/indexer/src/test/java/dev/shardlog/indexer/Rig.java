@@ -67,6 +67,7 @@ final class Rig {
     long nowMicros;
     int conflicts;
     int goneReads;
+    long recordsRead;
     boolean keepsWholeLog;
     long unreadablePosition = -1;
 
@@ -298,6 +299,7 @@ final class Rig {
                         throw Failure.retryable("no copy of a block is sound");
                     }
                     List<LogRecord> records = List.copyOf(log.get(shard).subList((int) from, next));
+                    recordsRead += records.size();
                     return new Slice(next, () -> records);
                 });
             }
