@@ -286,6 +286,7 @@ public final class Run {
         if (indexed) {
             queries.preload();
             Calls.insist(() -> stage.api().refresh(stage.index()), INDEXING_PATIENCE, Duration.ofSeconds(1));
+            awaitReplicas();
         }
         stage.say()
                 .accept(String.format(
@@ -294,6 +295,21 @@ public final class Run {
                         loaded,
                         live ? "during" : "after"));
         return live;
+    }
+
+    /** A refresh waits for only one replica of each partition. */
+    private void awaitReplicas() throws InterruptedException {
+        Calls.insist(
+                () -> stage.api().health().thenApply(health -> {
+                    for (String reason : health.reasons()) {
+                        if (reason.contains("catching up")) {
+                            throw Failure.retryable(reason);
+                        }
+                    }
+                    return health;
+                }),
+                INDEXING_PATIENCE,
+                Duration.ofMillis(500));
     }
 
     private void awaitIndex() throws InterruptedException {
