@@ -97,7 +97,7 @@ final class Replica implements LocalCopy {
         this.searchable = store.searchable();
         this.committed = applied;
         this.bufferBytes = bufferBytes;
-        this.duties = new Duties(false, false, false, 0, 1, applied);
+        this.duties = new Duties(false, false, false, false, 0, 1, applied);
         this.waiters = new Waiters(loop, around.name());
         this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
         this.lag = new Lag(loop, around.log(), partition.shards());

@@ -62,6 +62,7 @@ final class SegmentJobs {
     private int building;
     private boolean refreshing;
     private boolean inverts;
+    private boolean tidies;
     private boolean relieves;
     private long mergeBytes;
     private boolean due;
@@ -98,6 +99,7 @@ final class SegmentJobs {
 
     void assign(Duties duties) {
         inverts = duties.inverts();
+        tidies = duties.tidies();
         mergeBytes = duties.mergeBytes();
         relieves = duties.relieves();
         awaited = duties.hurries();
@@ -106,16 +108,17 @@ final class SegmentJobs {
 
     private void refresh() {
         if (closed
-                || !inverts
+                || !(inverts || (tidies && due))
                 || refreshing
                 || unfrozenBytes == 0
                 || !(due || awaited || unfrozenBytes >= bufferBytes / 2)) {
             return;
         }
         refreshing = true;
-        replica.onApplyLane(() -> applier.whole(this::freeze), frozen -> {
+        boolean all = inverts;
+        replica.onApplyLane(() -> applier.whole(all ? this::freeze : this::freezeOldest), frozen -> {
             due = frozen.more();
-            unfrozenBytes = due ? unfrozenBytes : 0;
+            unfrozenBytes = due || !all ? unfrozenBytes : 0;
             if (frozen.jobs().isEmpty()) {
                 around.loop().schedule(due ? ROOM_RETRY : Duration.ZERO, this::endRefresh);
             } else {
@@ -140,6 +143,12 @@ final class SegmentJobs {
             width += job.fields();
         }
         return new Refresh(jobs, width, store.unfrozenBytes() > 0);
+    }
+
+    /** On the apply lane. */
+    private Refresh freezeOldest() {
+        SegmentJob job = store.freeze(0);
+        return job == null ? new Refresh(List.of(), 0, false) : new Refresh(List.of(job), job.fields(), false);
     }
 
     private void start(Refresh refresh) {

@@ -278,6 +278,22 @@ class FollowingTest {
         assertAllAgree();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"invert", "apply"})
+    void whenTheFirstTwoAreSlowTheOthersWaitForThem(String lane) {
+        start(3);
+        List<String> others = ALL.subList(2, 4);
+        assertThat(leader()).isEqualTo(ALL.getFirst());
+        ALL.subList(0, 2).forEach(name -> rig.slowLanes.put(name, lane));
+        run(10);
+
+        for (int look = 0; look < 5; look++) {
+            assertThat(inverting(ALL)).isNotEmpty().doesNotContainAnyElementsOf(others);
+        }
+        rig.slowLanes.clear();
+        assertAllAgree();
+    }
+
     @Test
     void followersInvertWhatALeaderCannotReadFromTheLog() {
         start(4);

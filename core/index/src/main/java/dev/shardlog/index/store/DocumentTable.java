@@ -175,10 +175,11 @@ final class DocumentTable implements Documents {
     public void purge(int shard, String scope, long beforeMicros) throws IOException {
         last = null;
         long removed = 0;
-        List<Pending> doomed = pending.all().stream()
-                .filter(each -> each.shard == shard && each.row.scope().equals(scope))
-                .filter(each -> beforeMicros == EVERYTHING || Notes.hasExpired(each.row.seqNo(), beforeMicros))
-                .toList();
+        List<Pending> doomed = (scope.equals(Notes.INDEX) ? pending.notes() : pending.all())
+                .stream()
+                        .filter(each -> each.shard == shard && each.row.scope().equals(scope))
+                        .filter(each -> beforeMicros == EVERYTHING || Notes.hasExpired(each.row.seqNo(), beforeMicros))
+                        .toList();
         for (Pending each : doomed) {
             delete(new Found(each.row, each, null));
             removed++;

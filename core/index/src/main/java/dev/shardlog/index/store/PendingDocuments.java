@@ -5,7 +5,9 @@ import dev.shardlog.index.sources.Row;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The documents whose present text is in no segment yet, oldest first. */
@@ -41,6 +43,7 @@ final class PendingDocuments {
     }
 
     private final Map<Key, Pending> byKey = new LinkedHashMap<>();
+    private final Set<Pending> notes = new LinkedHashSet<>();
 
     /** By shard, the least {@link Pending#since}. */
     private final Map<Integer, Long> oldest = new HashMap<>();
@@ -58,9 +61,16 @@ final class PendingDocuments {
         return byKey.values();
     }
 
+    Collection<Pending> notes() {
+        return notes;
+    }
+
     void add(Key key, Row row, byte[] text, long since) {
         Pending pending = new Pending(key, row, text, since);
         byKey.put(key, pending);
+        if (since == NEVER) {
+            notes.add(pending);
+        }
         count(pending, 1);
         oldest.merge(pending.shard, since, Math::min);
     }
@@ -83,6 +93,9 @@ final class PendingDocuments {
 
     void remove(Pending pending) {
         byKey.remove(pending.key);
+        if (pending.since == NEVER) {
+            notes.remove(pending);
+        }
         count(pending, -1);
         noteLeaving(pending);
     }

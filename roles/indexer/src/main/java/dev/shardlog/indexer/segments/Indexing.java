@@ -41,7 +41,7 @@ public final class Indexing {
     /** A store holds two buffers of pending text. A follower needs room for all of its leader's, beside what it has read ahead. */
     private static final double LEADERS_BUFFERS = 1.5;
 
-    /** A follower inverts this often in any case, for the few notes that differ from its leader's and so are in no segment of it. */
+    /** A follower inverts its oldest pending documents this often, since a few notes differ from its leader's and so are in no segment of it. */
     private static final Duration TIDY_PERIOD = Duration.ofSeconds(30);
 
     private record Parked(SegmentMessages.Watch watch, CompletableFuture<Status> answer, Loop.Timer timer) {}
@@ -52,6 +52,7 @@ public final class Indexing {
     private final int partition;
     private final Duration period;
     private final PendingAge pending;
+    private final LeaderProgress progress;
     private final Offers offers;
     private final Loans loans;
     private final Peers peers;
@@ -76,6 +77,7 @@ public final class Indexing {
         this.partition = copy.partition().id();
         this.period = period;
         this.pending = new PendingAge(loop);
+        this.progress = new LeaderProgress(loop, copy.partition().shards().size());
         this.offers = new Offers(node, copy, () -> announce(false));
         this.loans = new Loans(node, copy);
         this.peers =
@@ -102,6 +104,7 @@ public final class Indexing {
         if (chosen != leader) {
             leader = chosen;
             chosenAwakeNs = loop.awakeNs();
+            progress.startOver();
             node.counts.leaderChanges++;
             node.log.info(
                     "the segments of partition {} now come from {}",
@@ -120,7 +123,8 @@ public final class Indexing {
         boolean awaited = !Positions.reach(copy.searchable(), demanded) && Positions.reach(copy.applied(), demanded);
         long seconds = Math.min(3600, TimeUnit.NANOSECONDS.toSeconds(loop.awakeNs() - chosenAwakeNs));
         long mergeBytes = peers.isEmpty() ? Long.MAX_VALUE : (1 + seconds) * (1 + seconds) * FIRST_MERGE_BYTES;
-        return new Duties(true, awaited, true, mergeBytes, peers.isEmpty() ? 2 : LEADERS_BUFFERS, copy.applied());
+        return new Duties(
+                true, false, awaited, true, mergeBytes, peers.isEmpty() ? 2 : LEADERS_BUFFERS, copy.applied());
     }
 
     private Duties following(Peer followed, Duration age) {
@@ -129,12 +133,17 @@ public final class Indexing {
         if (status != null && (status.fitness() != Fitness.FIT || intake.isInstalling())) {
             patience = patience.plusMillis(status.pendingMillis()).multipliedBy(2);
         }
-        // While the leader's segments keep coming, however late, inverting here would only take time from it.
-        boolean late = ((age.compareTo(patience) > 0 && pending.hasStalled(patience))
+        // While the leader works, however late, inverting here would only take time from it.
+        boolean overloaded = status != null
+                && progress.isSteady(status.applied(), copy.applied())
+                && status.fitness() == Fitness.SLOW
+                && !Positions.reach(status.applied(), copy.applied());
+        boolean late = !overloaded
+                && ((age.compareTo(patience) > 0 && pending.hasStalled(patience))
                         || loop.hasBeenAwake(roomyAwakeNs, patience))
                 && loop.hasBeenAwake(chosenAwakeNs, loop.timings().leaderLate());
         boolean tidies = loop.hasBeenAwake(Math.max(chosenAwakeNs, builtAwakeNs), TIDY_PERIOD);
-        return new Duties(late || tidies, false, false, intake.mergeBytes(), 2 - LEADERS_BUFFERS, intake.reach());
+        return new Duties(late, tidies, false, false, intake.mergeBytes(), 2 - LEADERS_BUFFERS, intake.reach());
     }
 
     /**

@@ -70,6 +70,9 @@ final class Intake {
     /** Segments that have been here. One that was dropped holds nothing that this copy lacks. */
     private final SequencedSet<String> known = new LinkedHashSet<>();
 
+    /** By offer, what the leader had applied when it was first listed. Nothing in the segment is later. */
+    private final Map<String, long[]> listedAt = new HashMap<>();
+
     private @Nullable Peer leader;
     private SegmentMessages.@Nullable Status status;
     private Map<String, Offer> offered = Map.of();
@@ -98,6 +101,10 @@ final class Intake {
             status = latest;
             offered = new LinkedHashMap<>();
             (latest == null ? List.<Offer>of() : latest.offers()).forEach(offer -> offered.put(offer.id(), offer));
+            listedAt.keySet().retainAll(offered.keySet());
+            offered.keySet()
+                    .forEach(id ->
+                            listedAt.putIfAbsent(id, requireNonNull(latest).applied()));
             startTransfers();
         }
         installArrived();
@@ -143,7 +150,7 @@ final class Intake {
         for (Offer offer : offered.values()) {
             if (own.holds(offer.id())) {
                 remember(offer.id());
-            } else if (!known.contains(offer.id())) {
+            } else if (!known.contains(offer.id()) && (offer.fresh() || isWithinReach(offer))) {
                 lacking.add(offer);
             }
         }
@@ -162,10 +169,15 @@ final class Intake {
         }
     }
 
+    /** A copy that is further behind could not install it before the leader has merged it again. */
+    private boolean isWithinReach(Offer offer) {
+        return Positions.reach(copy.applied(), requireNonNull(listedAt.get(offer.id())));
+    }
+
     private void transfer(Offer offer, Turn turn) {
         String id = offer.id();
         Peer first = leader;
-        long[] leadersApplied = requireNonNull(status).applied();
+        long[] leadersApplied = requireNonNull(listedAt.get(id));
         transfers.put(id, new Begun(turn, first));
         Worker lane = new Worker() {
             @Override

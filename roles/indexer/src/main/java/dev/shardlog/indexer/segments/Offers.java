@@ -22,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
 final class Offers {
     private static final Duration FRESH_FOR = Duration.ofSeconds(3);
 
+    /** In a backlog they are large and the followers are busy, and one that misses a segment has to invert it. */
+    private static final Duration FRESH_IN_BACKLOG = Duration.ofSeconds(15);
+
     /** It holds a reference. */
     private record Fresh(StoredSegment segment, long sinceNs) {}
 
@@ -91,7 +94,8 @@ final class Offers {
 
     void expire() {
         List<Fresh> old = fresh.values().stream()
-                .filter(kept -> closed || loop.hasElapsed(kept.sinceNs(), FRESH_FOR))
+                .filter(kept ->
+                        closed || loop.hasElapsed(kept.sinceNs(), copy.isBehind() ? FRESH_IN_BACKLOG : FRESH_FOR))
                 .toList();
         for (Fresh kept : old) {
             fresh.remove(kept.segment().id());

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Watches a partition's other copies in this zone, and chooses whom to follow: the fitter of the first two in rank
- * that this node trusts, or else the first. There is no election. Copies that hear the same choose the same, and if two lead at once,
+ * that this node trusts, or else the first. A fit leader is never left for a slow one. There is no election. Copies that hear the same choose the same, and if two lead at once,
  * some work is done twice.
  */
 final class Peers {
@@ -23,6 +23,9 @@ final class Peers {
 
     /** If so many are slow, load is the likely cause, and trying each of the others would only add to it. */
     private static final int CANDIDATES = 2;
+
+    /** Busy machines are often silent for a moment, and between slow copies a quick takeover has no freshness to save. */
+    private static final Duration OVERLOAD_SILENCE = Duration.ofSeconds(3);
 
     /** One run of another indexer. */
     static final class Peer {
@@ -36,6 +39,10 @@ final class Peers {
         private long watches;
 
         private boolean askedForOffers;
+        private long heardAwakeNs;
+
+        /** Whether a transfer has failed since it was last trusted. */
+        private boolean faulty;
 
         private Peer(Member member) {
             this.member = member;
@@ -52,6 +59,7 @@ final class Peers {
     private final Map<Member, Peer> peers = new LinkedHashMap<>();
     private List<Member> ranked = List.of();
     private @Nullable Peer leader;
+    private Fitness own = Fitness.COLD;
 
     Peers(Loop loop, Network network, String name, int partition, String lineage, Runnable onNews) {
         this.loop = loop;
@@ -92,7 +100,8 @@ final class Peers {
 
     /** Null if this copy leads. */
     @Nullable
-    Peer choose(Fitness own) {
+    Peer choose(Fitness ownFitness) {
+        own = ownFitness;
         Peer best = null;
         Fitness fittest = Fitness.COLD;
         int candidates = 0;
@@ -107,6 +116,9 @@ final class Peers {
                 fittest = fitness;
             }
         }
+        if (fittest == Fitness.SLOW && isFit(leader)) {
+            best = leader;
+        }
         boolean changed = best != leader;
         leader = best;
         if (changed && best != null) {
@@ -115,18 +127,36 @@ final class Peers {
         return best;
     }
 
+    private boolean isFit(@Nullable Peer peer) {
+        return peer == null
+                ? own == Fitness.FIT
+                : peer.equals(peers.get(peer.member)) && fitnessOf(peer) == Fitness.FIT;
+    }
+
     /** It sent something wrong, or failed to send. */
     void suspect(Peer peer, String why) {
         if (peers.get(peer.member) == peer) {
+            peer.faulty = true;
             health.suspect(peer, why);
         }
     }
 
     private Fitness fitnessOf(Peer peer) {
         Status status = peer.status;
-        return status == null || !health.trusts(peer) || !status.lineage().equals(lineage)
+        return status == null
+                        || !(health.trusts(peer) || isOnlyBusy(peer))
+                        || !status.lineage().equals(lineage)
                 ? Fitness.COLD
                 : status.fitness();
+    }
+
+    private boolean isOnlyBusy(Peer peer) {
+        Status status = peer.status;
+        return own == Fitness.SLOW
+                && status != null
+                && status.fitness() == Fitness.SLOW
+                && !peer.faulty
+                && !loop.hasBeenAwake(peer.heardAwakeNs, OVERLOAD_SILENCE);
     }
 
     private void watch(Peer peer) {
@@ -145,13 +175,15 @@ final class Peers {
                 status -> {
                     if (peer.watches == number) {
                         peer.status = status;
+                        peer.heardAwakeNs = loop.awakeNs();
+                        peer.faulty &= !health.trusts(peer);
                         watch(peer);
                         onNews.run();
                     }
                 },
                 failure -> {
                     if (peer.watches == number) {
-                        peer.status = null;
+                        peer.status = isOnlyBusy(peer) ? peer.status : null;
                         loop.schedule(loop.timings().leaderPoll(), () -> {
                             if (peer.watches == number) {
                                 watch(peer);
