@@ -46,7 +46,8 @@ public record Timings(double scale) {
 
         ascending("a shard is unwritable only after a fallback would have helped", backendSilence(), unwritable());
         ascending("a link is cut only after several knocks", knockGap().multipliedBy(3), linkSilence());
-        ascending("a cut link is noticed before a slow backend", linkSilence(), slowAppend(), backendSilence());
+        ascending("a cut link is noticed before a silent backend", linkSilence(), slowAppend());
+        ascending("a silent backend is left before a slow one", slowAppend(), lateAppend(), backendSilence());
 
         ascending(
                 "a leader is replaced only after several heartbeats",
@@ -165,9 +166,17 @@ public record Timings(double scale) {
         return millis(250);
     }
 
-    /** The wait of a block after which shards leave its backend, if another one answers and its usual waits are short. */
+    /** The wait of a block after which shards leave a backend that has confirmed nothing meanwhile, if another one answers. */
     public Duration slowAppend() {
         return millis(550);
+    }
+
+    /**
+     * The same for a backend that goes on confirming. A hiccup and a brownout begin alike, so this is as long as it can be
+     * if a cut is still to answer the write within a second.
+     */
+    public Duration lateAppend() {
+        return millis(800);
     }
 
     /** The time without progress after which a backend is suspect, even if there is no other. */

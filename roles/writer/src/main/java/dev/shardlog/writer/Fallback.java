@@ -133,7 +133,10 @@ final class Fallback {
                 : stalled.compareTo(timings.linkSilence()) >= 0 && !contacts.reaches(backend);
         if (stalled.compareTo(timings.backendSilence()) >= 0 || (isDead && hasRefuge(backend, Standing.PROBATION))) {
             suspect(backend, "has stopped answering");
-        } else if (isLate && !queued && hasRefuge(backend, Standing.TRUSTED)) {
+        } else if (isLate
+                && progress.oldestWait().compareTo(timings.lateAppend()) >= 0
+                && !queued
+                && hasRefuge(backend, Standing.TRUSTED)) {
             // Never for one on probation, or shards would go to and fro between two slow backends.
             suspect(backend, "is slow");
         }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The longest wait of a write under each single fault of a writer or a backend, on a store as slow as S3. Time is virtual. */
 class StallTest {
@@ -284,6 +285,17 @@ class StallTest {
             bucket.setSpeed(SimBucket.Speed.S3);
             bucket.setErrors(0);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aSwitchToAStoreThatIsSlowFromItsFirstWriteDoesNotBounce(int seed) {
+        Day day = new Day(BROKERS, seed);
+        SimBucket.Speed usual = SimBucket.Speed.S3;
+        day.cluster.bucket().setSpeed(new SimBucket.Speed(new Latency(240, 750), usual.get(), usual.list(), 10));
+        assertThat(day.midSwitch().longestWaitFor(ofSeconds(20))).isLessThan(SECOND);
+        day.assertFallbacksAtMost(0);
+        day.assertAllOn(OBJECTS);
     }
 
     @Test
