@@ -139,22 +139,14 @@ final class BucketScan {
     }
 
     /**
-     * The objects that may hold blocks of an open segment, which the watermark could not name. An incarnation's own
-     * service knows all that it has confirmed.
+     * The objects that may hold blocks which the watermark could not name. No chain rules that out, since a segment is
+     * stored before it is linked or announced. An incarnation's own service knows all that it has confirmed.
      */
     private NavigableSet<Long> unreadFrom(long sequence) {
         unreadable.keySet().removeIf(catalog::knows);
-        NavigableSet<Long> unread = unreadable.navigableKeySet().tailSet(sequence, true);
-        return unread.isEmpty() || presence.incarnation() == catalog.incarnation() || !hasOpenSegments()
+        return presence.incarnation() == catalog.incarnation()
                 ? new TreeSet<>()
-                : unread;
-    }
-
-    private boolean hasOpenSegments() {
-        return registry.follow().get().stream()
-                .filter(segment -> segment.fate() instanceof Fate.Open)
-                .flatMap(segment -> segment.placement().holders().stream())
-                .anyMatch(holder -> holder.incarnation() == catalog.incarnation());
+                : unreadable.navigableKeySet().tailSet(sequence, true);
     }
 
     /** Fences the incarnation and finds its objects, once for all its segments. */

@@ -295,4 +295,32 @@ class LateListingTest {
         scene.services.restart("log-1");
         assertThat(scene.sealAndFindTail(appender)).isEqualTo(1);
     }
+
+    /** A writer stores blocks first, and releases them once the segment's link or announcement has committed. */
+    @Test
+    void theWatermarkPassesNoUnreadObjectOfASegmentThatIsLinkedOnlyLater() {
+        scene.refuseDirectories();
+        scene.registry.trim(appender.segment());
+        TestAppender late = scene.openUnlinked(new SegmentId(2, 1, 0));
+        scene.write(1, late);
+        String only = scene.shared().getFirst();
+        TestAppender neighbour = scene.open(new SegmentId(2, 1, 1));
+        scene.write(Watermark.STRAGGLERS + 10, neighbour);
+        assertThat(scene.holder(neighbour)).isEqualTo(scene.holder(late));
+        SimBucket.Rule unread = scene.bucket.refuse(call -> call.key().equals(only));
+        scene.services.kill("log-0");
+        scene.registry.judge("log-0", Registry.Liveness.DOWN);
+        scene.registry.trim(neighbour.segment());
+        scene.until("the heir cleans up", () -> scene.shared().size() < Watermark.STRAGGLERS);
+
+        scene.link(late);
+        unread.lift();
+        scene.bucket.setLaggingSite(1, FOR_GOOD);
+        scene.services.restart("log-1");
+        assertThat(scene.sealAndFindTail(late)).isEqualTo(1);
+
+        scene.bucket.setLaggingSite(0, Duration.ZERO);
+        scene.registry.trim(late.segment());
+        scene.until("cleanup", scene::isClean);
+    }
 }

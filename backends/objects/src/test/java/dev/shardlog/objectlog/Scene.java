@@ -76,11 +76,20 @@ final class Scene {
     }
 
     TestAppender open(SegmentId id) {
+        TestAppender appender = openUnlinked(id);
+        link(appender);
+        return appender;
+    }
+
+    TestAppender openUnlinked(SegmentId id) {
         until("a placement", () -> writer.place(id.shard()).isPresent());
         Placement placement = writer.place(id.shard()).orElseThrow();
         placements.put(id, placement);
-        registry.link(id, placement);
         return new TestAppender(id, writer.loglet(id, placement));
+    }
+
+    void link(TestAppender appender) {
+        registry.link(appender.segment(), requireNonNull(placements.get(appender.segment())));
     }
 
     /** An appender to the first segment of a shard, which must not break. */
