@@ -12,6 +12,7 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.ShardDigest;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -199,8 +200,10 @@ final class Applier {
                 }
                 break;
             }
-            // A write with conditions has a sender who hears of its failure.
-            if (outcome.kind() != Outcome.Kind.ACCEPTED && record.write().conditions().length == 0) {
+            // A write with conditions has a sender who hears of its failure, and a claim is not for indexers.
+            if (outcome.kind() != Outcome.Kind.ACCEPTED
+                    && record.write().conditions().length == 0
+                    && record.write().op() != Op.CLAIM) {
                 failed++;
                 lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
             }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.time.Duration;
@@ -39,6 +40,17 @@ class ApplyingTest {
                         .mapToLong(it -> it.figures().get("failed_writes"))
                         .sum())
                 .isEqualTo(2L * rig.model.failed);
+    }
+
+    @Test
+    void theClaimOfAnIdempotencyKeyIsNoFailedWrite() {
+        Rig rig = new Rig(1, 1, 1).startAll();
+        rig.appendAll(List.of(Write.of(Op.CLAIM, "_keys", "key", "{}".getBytes(UTF_8))));
+        rig.append(Write.set("shop", "absent", "{}"));
+        rig.world.runFor(Duration.ofSeconds(5));
+        assertThat(rig.conditions.values())
+                .extracting(it -> it.figures().get("failed_writes"))
+                .containsExactly(1L);
     }
 
     @Test
