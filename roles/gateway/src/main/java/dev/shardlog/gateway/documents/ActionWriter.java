@@ -40,7 +40,7 @@ final class ActionWriter {
     /** However late a request is read, its writes get this long. */
     private static final Duration SHORTEST_HOLD = Duration.ofMillis(50);
 
-    private static final Duration SHORTEST_ANSWER = Duration.ofMillis(500);
+    private static final Duration SHORTEST_ANSWER = Duration.ofMillis(200);
     private static final int ID_BYTES = 15;
 
     /**
