@@ -3,6 +3,7 @@
 import os
 import random
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -335,8 +336,8 @@ def members(trial):
         }
 
         def write_list(node, listed=listed):
-            file = node.home / "node.yaml"
-            file.write_text(
+            file, draft = node.home / "node.yaml", node.home / "node.next"  # Clients read the file meanwhile.
+            draft.write_text(
                 re.sub(
                     r"^metadata:\n(?: .*\n)+",
                     "metadata:\n" + "".join(f'  {name}: "{ip}:{PORT}"\n' for name, ip in listed.items()),
@@ -344,6 +345,8 @@ def members(trial):
                     flags=re.M,
                 )
             )
+            shutil.copymode(file, draft)
+            draft.replace(file)
 
         with trial.fault(f"members: {sorted(listed)}"):
             for node in staying:
