@@ -141,7 +141,8 @@ final class DocumentTable implements Documents {
         } else if (old != null && old.pending != null) {
             pending.change(old.pending, row, cut.text());
         } else {
-            pending.add(lookup.key, row, cut.text(), note ? PendingDocuments.NEVER : now.seqNo());
+            Pending added = pending.add(lookup.key, row, cut.text(), note ? PendingDocuments.NEVER : now.seqNo());
+            added.unseen = old == null;
         }
     }
 
@@ -216,7 +217,7 @@ final class DocumentTable implements Documents {
         Row offered = segment.reader.row(doc);
         Key key = offered.key();
         Pending waiting = pending.get(key);
-        Place old = shown.find(key);
+        Place old = waiting != null && waiting.unseen ? null : shown.find(key);
         Row row;
         if (waiting != null && canShow(offered, waiting.row)) {
             row = waiting.row;
@@ -224,6 +225,7 @@ final class DocumentTable implements Documents {
         } else if (waiting != null && waiting.since <= offered.seqNo() && offered.seqNo() < waiting.row.seqNo()) {
             // Its text has changed again. Without this, a document that changes all the time would never be shown.
             row = offered;
+            waiting.unseen = false;
             long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
         } else if (old != null && canShow(offered, old.row())) {

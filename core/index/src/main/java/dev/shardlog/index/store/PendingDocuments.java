@@ -29,6 +29,9 @@ final class PendingDocuments {
         /** Whether a job is indexing this text. */
         boolean frozen;
 
+        /** True only if it is certain that views show no state of it. */
+        boolean unseen;
+
         private Pending(Key key, Row row, byte[] text, long since) {
             this.key = key;
             this.shard = row.shard();
@@ -65,7 +68,7 @@ final class PendingDocuments {
         return notes;
     }
 
-    void add(Key key, Row row, byte[] text, long since) {
+    Pending add(Key key, Row row, byte[] text, long since) {
         Pending pending = new Pending(key, row, text, since);
         byKey.put(key, pending);
         if (since == NEVER) {
@@ -73,6 +76,7 @@ final class PendingDocuments {
         }
         count(pending, 1);
         oldest.merge(pending.shard, since, Math::min);
+        return pending;
     }
 
     /** @param text null if it is the same */
