@@ -23,6 +23,9 @@ public final class PartitionCount {
     /** A new cluster has no load yet. Its writers are all that it has been told of the load to come. */
     private static final int WRITERS_EACH = 2;
 
+    /** One zone is usually one machine, where a further copy brings no cores, and applies every write once more. */
+    private static final int COPIES_IN_ONE_ZONE = 4;
+
     /** Up to this many, a partition costs a search little, so nothing needs to be measured first. */
     private static final int MOST_UNMEASURED = 8;
 
@@ -51,7 +54,10 @@ public final class PartitionCount {
         if (settings.partitions() != Settings.AUTO) {
             return Math.min(settings.partitions(), settings.shards());
         }
-        int expected = Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH);
+        boolean oneZone = zones.values().stream().distinct().count() == 1;
+        int expected = Math.max(
+                Math.ceilDiv(settings.expected(Role.WRITER).size(), WRITERS_EACH),
+                oneZone ? Math.ceilDiv(zones.size(), COPIES_IN_ONE_ZONE) : 1);
         int count = settings.replicas() == Settings.AUTO
                 ? Math.clamp(Math.min(expected, MOST_UNMEASURED), needed(settings, zones, load), most(settings, zones))
                 : Math.max(least(settings, zones), evenCount(zones.size(), settings.replicas()));

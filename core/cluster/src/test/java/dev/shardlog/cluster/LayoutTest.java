@@ -71,6 +71,16 @@ final class LayoutTest {
     }
 
     @Test
+    void manyIndexersInOneZoneMakeMorePartitionsAndFewerCopies() {
+        NavigableMap<String, String> zones = fleet(24);
+        zones.replaceAll((name, zone) -> "only");
+
+        assertThat(created(4, zones, Settings.AUTO).partitions())
+                .hasSize(6)
+                .allSatisfy(partition -> assertThat(partition.replicas()).hasSize(4));
+    }
+
+    @Test
     void addedIndexersBecomeReplicasAndNoCopyMoves() {
         List<Partition> before = created(6, fleet(9), Settings.AUTO).partitions();
         List<Partition> after = placed(before, Settings.AUTO, fleet(45));

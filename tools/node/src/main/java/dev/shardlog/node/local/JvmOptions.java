@@ -14,6 +14,9 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
     /** Up to this many cores, the optimising compiler and concurrent collection cost more than they give. */
     private static final int FEW_CORES = 4;
 
+    /** With fewer, the indexers' compilers crowd out their work. */
+    private static final int CORES_PER_INDEXER = 4;
+
     private static final long MIN_HEAP_MIB = 256;
     private static final long MAX_MIB_PER_WEIGHT = 1024;
     private static final long USUAL_MIB_PER_WEIGHT = 320;
@@ -61,9 +64,20 @@ record JvmOptions(int cores, long memoryBytes, Map<String, String> environment) 
             // An indexer keeps all its compilers: its first queries wait while they work through Lucene.
             options.add("-XX:CICompilerCount=3");
         }
+        if (role == Role.INDEXER && !small && CORES_PER_INDEXER * cluster.indexers() > cores) {
+            // Each compiles the same code, and together they would take a third of the machine for a minute.
+            options.addAll(List.of(
+                    "-XX:CICompilerCount=3",
+                    "-XX:InlineSmallCode=800",
+                    "-XX:FreqInlineSize=120",
+                    "-XX:MaxInlineLevel=9"));
+        }
         if (chosen.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(small ? List.of("-XX:+UseSerialGC", "-Xms64m") : collector(role));
-            options.addAll(sized ? collectorSizes(role, usualMib, reserves ? usualMib : mostMib * 2 / 3) : List.of());
+            options.addAll(
+                    sized
+                            ? collectorSizes(role, usualMib, Math.max(reserves ? usualMib : 0, mostMib * 2 / 3))
+                            : List.of());
         }
         options.addAll(chosen);
         return options;

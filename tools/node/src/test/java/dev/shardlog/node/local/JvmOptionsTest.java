@@ -10,10 +10,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 final class JvmOptionsTest {
+    @Test
+    void indexersCompileLessOnlyOnACrowdedMachine() {
+        JvmOptions machine = new JvmOptions(32, 128L << 30, Map.of());
+
+        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT.with(Map.of("indexers", 24))))
+                .contains("-XX:CICompilerCount=3", "-XX:MaxInlineLevel=9");
+        assertThat(machine.of(Role.INDEXER, ClusterOptions.DEFAULT)).noneMatch(option -> option.contains("Inline"));
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "INDEXER"})
     void aSmallHeapOfTheUsersChoiceStartsQuietlyOnALargeMachine(Role role) throws IOException, InterruptedException {
