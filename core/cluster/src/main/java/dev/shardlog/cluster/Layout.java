@@ -52,6 +52,13 @@ public record Layout(long version, List<Partition> partitions, List<Partition> n
         return all().filter(partition -> partition.id() == id).findFirst();
     }
 
+    /** Whether others send an indexer their requests for a partition. */
+    public boolean serves(int id, String indexer) {
+        return partitions.stream()
+                .anyMatch(partition ->
+                        partition.id() == id && partition.replicas().contains(indexer));
+    }
+
     public boolean isBuilding(int id) {
         return next.stream().anyMatch(partition -> partition.id() == id);
     }

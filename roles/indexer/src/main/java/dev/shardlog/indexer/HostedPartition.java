@@ -117,6 +117,12 @@ final class HostedPartition {
                                     bufferBytes,
                                     this::reopen);
                             new SegmentScrubber(around.loop(), around.chores(), replica).start();
+                            // With a copy lost, the next loss may need the snapshot. New copies are too many to read it
+                            // each.
+                            if (recovery.wasReplacedByPeer()
+                                    && around.metadata().state().layout().serves(partition.id(), around.name())) {
+                                scrubber.passOnce();
+                            }
                         },
                         failure -> {
                             opening = "opening its files: " + failure.getMessage();

@@ -113,10 +113,7 @@ final class HostedPartitions {
 
     /** Whether others send requests to this copy. */
     boolean isAsked(HostedPartition copy) {
-        int id = copy.partition().id();
-        return layout.partitions().stream()
-                .anyMatch(partition ->
-                        partition.id() == id && partition.replicas().contains(around.name()));
+        return layout.serves(copy.partition().id(), around.name());
     }
 
     /** Throws a transient failure if there is none, like {@link #ofShard}. */

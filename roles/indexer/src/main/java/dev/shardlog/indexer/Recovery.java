@@ -74,6 +74,7 @@ final class Recovery {
     private final SplittableRandom seeds;
 
     private int localAttempts;
+    private boolean replacedByPeer;
     private @Nullable Miss miss;
 
     /** @param tryLocal false if the local files are known to be older than the log */
@@ -116,6 +117,11 @@ final class Recovery {
                 .thenCompose(state -> fromLocalFiles(state)
                         .thenCompose(
                                 local -> local.isPresent() ? replayedIfInherited(local.get(), state) : rebuild(state)));
+    }
+
+    /** Whether a peer's files took the place of lost ones, so that nothing read the snapshot. */
+    boolean wasReplacedByPeer() {
+        return replacedByPeer;
     }
 
     CompletableFuture<Done> deleteFiles() {
@@ -187,6 +193,7 @@ final class Recovery {
                 return completedFuture(Optional.empty());
             }
             localAttempts = 1;
+            replacedByPeer = true;
             // The sync brings the type of every field that those newer files can hold.
             return around.metadata().sync().thenCompose(this::fromLocalFiles);
         });

@@ -24,6 +24,7 @@ final class SnapshotScrubber {
     private final SnapshotObjects objects;
     private boolean wanted;
     private boolean running;
+    private boolean outOfTurn;
 
     SnapshotScrubber(IndexerContext around, Partition partition) {
         this.around = around;
@@ -44,10 +45,18 @@ final class SnapshotScrubber {
         wanted = false;
     }
 
+    /** One pass now, whoever's turn it is. */
+    void passOnce() {
+        if (!outOfTurn) {
+            outOfTurn = true;
+            loop.after(pass(), () -> outOfTurn = false);
+        }
+    }
+
     private void rest() {
         running = wanted;
         if (running) {
-            loop.schedule(REST, () -> loop.after(pass(), this::rest));
+            loop.schedule(REST, () -> loop.after(outOfTurn ? Done.now() : pass(), this::rest));
         }
     }
 
@@ -60,7 +69,7 @@ final class SnapshotScrubber {
         ClusterState state = around.metadata().state();
         Snapshot snapshot = Snapshot.of(state, partition);
         boolean first = Recovery.replicasUp(state, partition).stream().limit(1).anyMatch(around.name()::equals);
-        return wanted && first && snapshot != null && !snapshot.damaged() ? snapshot : null;
+        return wanted && (first || outOfTurn) && snapshot != null && !snapshot.damaged() ? snapshot : null;
     }
 
     private CompletableFuture<SnapshotManifest> manifestOf(Snapshot snapshot) {

@@ -30,7 +30,11 @@ class RecoveryTest {
 
     /** Its snapshot is of two uploads, the later of which reuses the earlier one's objects. */
     private static Rig filled(int indexers) {
-        Rig rig = new Rig(1, 1, indexers).apart().startAll();
+        return filled(new Rig(1, 1, indexers).apart());
+    }
+
+    private static Rig filled(Rig rig) {
+        rig.startAll();
         rig.create("shop", Model.PROPERTIES);
         for (int upload = 0; upload < 2; upload++) {
             add(rig, 100);
@@ -105,6 +109,21 @@ class RecoveryTest {
         harm.accept(rig);
         rig.restart("indexer-2", new MemoryFolders());
         awaitProblem(rig, FIRST, "snapshot of partition 0 is damaged");
+        assertMended(rig);
+        assertSnapshotAloneSuffices(rig);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FIRST, "indexer-2"})
+    void aBadSnapshotIsSoonReplacedThoughTheEmptiedReplicaStartsFromAPeer(String emptied) {
+        Rig rig = filled(new Rig(1, 1, 2));
+        String pack = oldestPack(rig);
+        rig.bucket.objects().get(pack)[100] ^= 1;
+        rig.restart(emptied, new MemoryFolders());
+        rig.world.runUntil(
+                Duration.ofSeconds(25),
+                "the pack to go",
+                () -> !rig.bucket.objects().containsKey(pack));
         assertMended(rig);
         assertSnapshotAloneSuffices(rig);
     }
