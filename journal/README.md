@@ -10,6 +10,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Ending a segment](sealing.md) | A writer appends to both segments until the link commits, so no write waits for a seal |
 | [A lead-in before the cut](lead-in.md) | Throwaway copies of live writes warm the target, so the first switch is as quiet as the second |
 | [What a takeover costs](takeover.md) | A refused port is a verdict, and one call seals and finds the tail |
+| [Paying for a held seal once](announced-segments.md) | A takeover announces its first segment, so that the seal and the link overlap |
+| [Ownership follows progress](ownership-follows-progress.md) | The metadata leader moves shards off a writer that cannot write |
 | [Draining a backlog](backlog.md) | The client sends the oldest writes first, in large entries, and does not resend what only queued |
 | [Falling back](fallback.md) | Each writer judges a silent backend for itself, and nothing is stored |
 | [Switch plans](switch-plans.md) | The metadata holds waves and a step number, and each coordinator times the soak |
@@ -35,6 +37,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [The fence](object-fence.md) | It is stored in both the metadata and the bucket, and an uploader checks either |
 | [Second copies](object-hedging.md) | Every object is put twice at once, and batches ride in the next object too while bandwidth allows |
+| [Windows](object-windows.md) | Each few seconds are stored again by shard, for readers and compaction |
 | [The bundled store](object-store-replication.md) | A versioned register for each key, with no leader |
 | [Damage in the bundled store](store-damage.md) | An inventory lists every object, so a missing file is no delete |
 | [Knowing the bucket](bucket-label.md) | A label in the bucket is recorded once in the metadata |
@@ -48,6 +51,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | [Threads](threading.md) | One loop does a node's protocol work and its socket IO |
 | [The consensus library](consensus-library.md) | MicroRaft, behind a gate for old and empty disks |
 | [The metadata feed](metadata-feed.md) | Nodes relay it in a tree |
+| [A leader that is cut off](metadata-failover.md) | Every member hears heartbeats, and followers pass requests on |
 | [The leader decides](leader-decides.md) | The log holds the rows that a command changed, with a checksum |
 | [Commands act at most once](client-sessions.md) | Client sessions, with a horizon in place of a clock |
 | [The metadata's file](metadata-file.md) | Two marks tell damage from a torn write, and the list of members is stored |
@@ -64,6 +68,13 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 | Entry | Decision |
 |---|---|
 | [Layout in Lucene](index-layout.md) | One index for many shards, with each changed document indexed once per refresh |
+| [The store of a partition](partition-store.md) | Self-contained segments and a table of documents, so that a price changes without indexing |
+| [Live columns](live-columns.md) | Values change in place, and a search still sees one instant |
+| [One pass](one-pass.md) | Matching, ranking and facets share a window of documents |
+| [Followers](followers.md) | They read the log, and take only segments from their leader |
+| [Few wide partitions](layout.md) | New ones are built from snapshots, and swapped in by one commit |
+| [A search's messages](search-messages.md) | Compact encoding, fewer sources, and shared reads of the metadata |
+| [Overload of searches](search-overload.md) | Gateways refuse early, and tokens share the lanes |
 | [Inverting a batch](batch-inversion.md) | A counting sort builds each refresh's segment, in place of Lucene's inverter |
 | [Checked reads](checked-reads.md) | Checksums in memory guard every byte that Lucene reads |
 | [Where a read's time goes](read-latency.md) | Reads go out while their freshness is confirmed, and idle lanes share large searches |
