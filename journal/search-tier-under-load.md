@@ -50,6 +50,8 @@ Lucene's writer of terms and postings, applying 2.3, and the collector 1.2. The 
 - **A width that follows the largest zone.** It would have changed clusters in three zones too, where a copy does bring cores.
 - **A follower that is slower than its leader still inverts.** On real machines at 8b2218a6, each inverted 1.1 of a bulk load's 2.5 million documents. The likely cause is that the leader does not wait for it, so the fresh segments expire.
   Neither holding them until they are taken nor slowing the leader was built.
+- **A zone that lags stops relaying.** In the same run, at 50,000 writes a second to a partition, all 30 copies fell behind and read the three brokers directly, which saturated them. A relay keeps 8 MiB, and copies
+  that lag are further apart than that, so merely keeping the relay would save few reads. It was left.
 
 ## Tests
 
