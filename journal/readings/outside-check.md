@@ -43,7 +43,7 @@ No run showed a wrong answer, or a lost, doubled or reordered write.
 ## Found
 
 - **A bulk was answered 0.5 s after its hold of 8 s**, if one shard used up the hold and no replica told of the other items. That last wait is now 0.2 s,
-  and the manual names it. The check is unchanged, and is the only test of it.
+  and the manual names it. The check is unchanged, and is the only test of it. The passing run of `cut-writers` met no such bulk, so six were forced at `c48cbc0`: they took 8.20 to 8.21 s.
 - **Every claim of an idempotency key counted as a failed write**, with a warning about the index `_keys`. The list of rejections was right, so only the nodes' logs showed it.
   `theClaimOfAnIdempotencyKeyIsNoFailedWrite` fails without the mend.
 - **Metadata members that are all slow in bursts pass the lead round.** On the starved machine they handed over ten times in two minutes, from term 3 to 22. Each compares a median of only three flushes,
