@@ -55,6 +55,28 @@ opening it 6.3 s. The longest round of 250 writes took 355 ms in the first chang
 That run also showed a wrong guess: that rows need no compression because text is the bulk. The sources took 370 bytes a document, more than they had come in. Rows that are much of their document are now compressed too,
 which made that 245 bytes, and the load 40 µs a document instead of 34.
 
+## The disk in a backlog
+
+On real machines (5ddfd840; 2.5 million products, 50,000 writes a second) three copies filled 19 GB with under 3 GB live, and a copy that was far behind spent 42% of its samples writing checkpoints.
+Those disks were not examined. Reading the code found these causes:
+
+- A backlog installs two documents for each write, smallest segment first, so a large merge's result waited beside its inputs. A follower meanwhile fetched the next one.
+- A merge started only if it was a third of the smallest that was running, and dead documents came last. Under load a small merge always runs.
+- A follower reclaimed only after 30 s without a large transfer, and at twice its leader's bytes, which were bloated too.
+- One merge could rewrite the whole partition, and an upload held its whole checkpoint to the end.
+- A checkpoint's period ran from its start, and in a backlog it writes up to 512 MB of pending text.
+
+`DiskUseTest` has 30,000 documents (8 MB), and every write has new text. Its peak, in times the live bytes:
+
+| | Leader | Follower that gets no merged segment |
+|---|---|---|
+| Before, with a checkpoint every 15,000 writes; 120,000 writes | 3.5 | Not measured. The store never merged |
+| Reclaiming first, merges of a third, hurrying by the installed bytes alone; 120,000 writes | 2.8 | 2.0 |
+| Merges of a quarter, hurrying by all bytes; 90,000 writes | 2.2 | 1.9 |
+
+The follower's live bytes are those of its unmerged segments, a fifth more. Nothing was measured at full size, nor was the checkpoints' share of time, or the bytes of snapshots, which were not worked on.
+Reclaiming on time may well upload more. That a follower fetches one merged segment at a time has no test: the simulated partitions are too small to have two on offer.
+
 ## Tests
 
 `StoreModelTest` passed at its first run, so it was checked by taking rules out. Without the check that an offered state is newer than the one shown, documents went back and deleted ones returned.

@@ -198,12 +198,12 @@ final class SegmentJobs {
         });
     }
 
-    /** On the apply lane. A copy always does what its memory cannot wait for. */
+    /** On the apply lane. A copy always does what its memory or its disk cannot wait for. */
     private List<Due> dueMerges(int most, boolean shortOfMemory, long largest, boolean early) throws IOException {
         List<Due> jobs = new ArrayList<>();
         while (jobs.size() < most) {
             SegmentJob job = shortOfMemory ? store.nextCompaction() : null;
-            job = job == null && largest > 0 ? store.nextMerge(largest) : job;
+            job = job == null ? store.nextMerge(largest) : job;
             boolean inverting = job == null && (early || store.isOverdueForRelief());
             job = inverting ? store.nextRelief() : job;
             if (job == null) {

@@ -55,11 +55,11 @@ final class Snapshots {
     private final Loop loop;
     private final Partition partition;
     private final SnapshotObjects objects;
+    private final CheckpointPace pace;
     private long version = -1;
     private @Nullable Snapshot current;
     private long waitingSinceNs;
     private long usefulNs;
-    private long committedNs;
     private long lastUploadBytes;
 
     /** How much of its period the usual uploader waits. Partitions that all uploaded at once would starve the log. */
@@ -73,7 +73,6 @@ final class Snapshots {
     private long[] appliedAtBuild = {};
     private boolean wantedAsSeed;
     private boolean uploading;
-    private boolean committing;
     private int failedUploads;
     private String lastFailure = "";
 
@@ -82,7 +81,7 @@ final class Snapshots {
         this.loop = around.loop();
         this.partition = partition;
         this.objects = new SnapshotObjects(around, partition);
-        this.committedNs = loop.nowNs();
+        this.pace = new CheckpointPace(loop);
         this.usefulNs = loop.nowNs() - PAUSE.toNanos();
     }
 
@@ -153,13 +152,11 @@ final class Snapshots {
     }
 
     private void commitIfDue(Replica replica, Duration period) {
-        if (!committing
-                && loop.hasElapsed(committedNs, period)
-                && (!Arrays.equals(replica.committed(), replica.applied())
-                        || replica.store().hasDroppedSinceCheckpoint())) {
-            committing = true;
-            committedNs = loop.nowNs();
-            loop.detach(replica.commit().whenComplete((positions, error) -> committing = false));
+        IndexStore store = replica.store();
+        if (pace.isDue(period, replica.isBehind(), store.wouldCheckpointFreeMuch())
+                && (!Arrays.equals(replica.committed(), replica.applied()) || store.hasDroppedSinceCheckpoint())) {
+            pace.begin();
+            loop.after(replica.commit(), pace::end);
         }
     }
 
@@ -210,11 +207,10 @@ final class Snapshots {
                 reusable()
                         .thenCompose(previous -> replica.pin()
                                 .thenCompose(pin -> publish(
-                                                new Upload(around, objects, replica, name, pin, previous),
-                                                pin,
-                                                replica.store().lineage(),
-                                                replaces)
-                                        .whenComplete((state, error) -> replica.unpin(pin)))),
+                                        new Upload(around, objects, replica, name, pin, previous),
+                                        pin,
+                                        replica.store().lineage(),
+                                        replaces))),
                 state -> finish(null),
                 failure -> {
                     if (base != null && failure.kind() == Failure.Kind.GONE) {

@@ -18,7 +18,7 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 
-/** Puts a pinned commit into the bucket, one pack at a time, and then its manifest. */
+/** Puts a pinned commit into the bucket, one pack at a time, and then its manifest. It unpins each file once it is done with it. */
 final class Upload {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final int ATTEMPTS_PER_OBJECT = 5;
@@ -26,6 +26,7 @@ final class Upload {
     private final IndexerContext around;
     private final SnapshotObjects objects;
     private final Replica replica;
+    private final IndexStore.Pin pin;
     private final String name;
     private final SnapshotManifest manifest;
     private final Deque<IndexFiles.Identity> unsent = new ArrayDeque<>();
@@ -44,6 +45,7 @@ final class Upload {
         this.objects = objects;
         this.around = around;
         this.replica = replica;
+        this.pin = pin;
         this.name = name;
         Map<IndexFiles.Identity, SnapshotManifest.Entry> stored = new HashMap<>();
         previous.files().forEach(entry -> stored.put(entry.file(), entry));
@@ -73,22 +75,30 @@ final class Upload {
     }
 
     CompletableFuture<Done> run() {
-        return checkReused().thenCompose(sound -> sendFrom(0));
+        return checkReused().thenCompose(sound -> sendFrom(0)).whenComplete((done, error) -> {
+            reused.forEach(this::unpin);
+            unsent.forEach(this::unpin);
+        });
+    }
+
+    private void unpin(IndexFiles.Identity file) {
+        replica.store().unpin(new IndexStore.Pin(pin.positions(), pin.documents(), List.of(file)));
     }
 
     /** A replica whose disk has begun to fail is rebuilt before it is trusted with a snapshot. */
     private CompletableFuture<Done> checkReused() {
-        IndexFiles.Identity file = reused.poll();
-        return file == null
+        return reused.isEmpty()
                 ? Done.now()
-                : replica.run(around.chores(), () -> check(file)).thenCompose(sound -> checkReused());
+                : replica.run(around.chores(), () -> finishFirst(reused)).thenCompose(sound -> checkReused());
     }
 
     /** Cleanup will trust this snapshot, so local damage must not get into it. */
-    private Done check(IndexFiles.Identity file) throws IOException {
+    private Done finishFirst(Deque<IndexFiles.Identity> files) throws IOException {
+        IndexFiles.Identity file = files.getFirst();
         if (!IndexFiles.holds(replica.store().folder(), file)) {
             throw new CorruptIndexException("it fails its checksum", file.name());
         }
+        unpin(files.removeFirst());
         return Done.DONE;
     }
 
@@ -123,7 +133,7 @@ final class Upload {
             filled += length;
             sentOfFile += length;
             if (sentOfFile == file.length()) {
-                check(unsent.removeFirst());
+                finishFirst(unsent);
                 sentOfFile = 0;
             }
         }

@@ -65,6 +65,25 @@ class SnapshotsTest {
     }
 
     @Test
+    void aSlowUploadHoldsNoFileThatItIsDoneWith() throws IOException {
+        Rig rig = started(1, 1);
+        write(rig, 200);
+        SimBucket.Rule slow = rig.bucket.hold(call -> call.key().endsWith("manifest"));
+        rig.world.runUntil(Duration.ofMinutes(1), "an upload", () -> slow.hits() > 0);
+        write(rig, 200);
+        rig.world.runFor(Duration.ofSeconds(4));
+
+        for (String name : BOTH) {
+            assertThat(rig.disks.get(name).open(0).listAll())
+                    .filteredOn(file -> file.startsWith("checkpoint-"))
+                    .hasSize(1);
+        }
+        slow.lift();
+        rig.awaitCleanup();
+        rig.assertAgreesWithModel("shop");
+    }
+
+    @Test
     void aBitThatFlipsInAnIdleIndexIsFoundAndMended() {
         Rig rig = started(1, 1);
         write(rig, 200);

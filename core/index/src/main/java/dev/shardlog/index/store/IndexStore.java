@@ -16,6 +16,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
@@ -32,6 +34,9 @@ public final class IndexStore {
 
     /** About a millisecond's work. */
     private static final int INSTALLED_AT_ONCE = 512;
+
+    /** Slices are so many times as large while the disk is bloated. Writes then wait for the merges that free it. */
+    private static final int HURRIED = 4;
 
     static final long LEAST_JOB_BYTES = 1 << 20;
     private static final long MOST_JOB_BYTES = 32 << 20;
@@ -51,9 +56,15 @@ public final class IndexStore {
     private final PendingDocuments pending = new PendingDocuments();
     private final DocumentTable table;
     private final SegmentBuilder builder;
+    private final MergeRules rules;
     private final SegmentPlanner planner;
     private final Checkpoints checkpoints;
+    private final Set<String> uninstalled = ConcurrentHashMap.newKeySet();
     private boolean inherited;
+
+    /** The ids of the last checkpoint's segments. */
+    private Set<String> saved = Set.of();
+
     private long[] opened;
 
     private volatile Tally tally;
@@ -61,6 +72,7 @@ public final class IndexStore {
     private volatile List<StoredSegment> segments = List.of();
     private volatile boolean compact;
     private volatile boolean droppedSinceCheckpoint;
+    private final AtomicLong savedAndDroppedBytes = new AtomicLong();
 
     private IndexStore(CheckedFolder folder, StoreOptions options, String lineage) {
         this.options = options;
@@ -73,12 +85,17 @@ public final class IndexStore {
                 options.mappings(),
                 options.mostDocuments() / options.shards().size());
         this.builder = new SegmentBuilder(files, columns);
-        this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge());
+        this.rules = new MergeRules(options.mostFieldsInMerge(), slackBytes());
+        this.planner = new SegmentPlanner(files, builder, table, shown, pending, options.mostFieldsInMerge(), rules);
         this.checkpoints = new Checkpoints(files, options.clusterId(), lineage);
         this.opened = new long[options.shards().size()];
         this.searchable = opened;
         this.tally = new Tally(opened, 0, 0);
         options.shards().forEach(shard -> table.setCount(shard, 0));
+    }
+
+    private long slackBytes() {
+        return options.pendingBytes() / 4;
     }
 
     /** Whether the folder has a checkpoint, or an index of an earlier release. */
@@ -153,6 +170,7 @@ public final class IndexStore {
         try {
             filling.fill(store);
             store.publish(store.opened);
+            store.saved = store.segmentSizes().keySet();
             return store;
         } catch (IOException | RuntimeException unreadable) {
             store.close();
@@ -234,6 +252,9 @@ public final class IndexStore {
         }
         if (!dropped.isEmpty()) {
             droppedSinceCheckpoint = true;
+            dropped.stream()
+                    .filter(segment -> saved.contains(segment.id()))
+                    .forEach(segment -> savedAndDroppedBytes.addAndGet(segment.bytes()));
             IOUtils.applyToAll(dropped, StoredSegment::release);
         }
         if (installing() == 0) {
@@ -283,9 +304,11 @@ public final class IndexStore {
         return nextMerge(Long.MAX_VALUE);
     }
 
-    /** The same, of those that write at most so many bytes. */
+    /** The same, of those that write at most so many bytes. One that frees a bloated disk may write any number. */
     public @Nullable SegmentJob nextMerge(long mostBytes) throws IOException {
-        return merge(planner.dueMerge(mostBytes, options.changedBytes()));
+        SegmentJob job =
+                merge(planner.dueReclaim(rules.isBloated(shown.segments()) ? Long.MAX_VALUE : mostBytes), true);
+        return job != null || mostBytes == 0 ? job : merge(planner.dueMerge(mostBytes, options.changedBytes()), false);
     }
 
     /** A merge that frees the memory of fields. Null if there is none, or another merge is running. */
@@ -293,7 +316,7 @@ public final class IndexStore {
         if (compact || planner.isMerging()) {
             return null;
         }
-        SegmentJob job = merge(planner.dueCompaction());
+        SegmentJob job = merge(planner.dueCompaction(), false);
         compact = job == null;
         return job;
     }
@@ -303,12 +326,12 @@ public final class IndexStore {
         return compact;
     }
 
-    private @Nullable SegmentJob merge(List<TableSegment> inputs) throws IOException {
+    private @Nullable SegmentJob merge(List<TableSegment> inputs, boolean reclaims) throws IOException {
         if (inputs.isEmpty()) {
             return null;
         }
         shown.publish();
-        return planner.merge(inputs, acquire(), byShard(searchable));
+        return planner.merge(inputs, reclaims, acquire(), byShard(searchable));
     }
 
     /** Whether changed rows have gone well past the point at which {@link #nextRelief} begins, here or on another copy. */
@@ -345,6 +368,7 @@ public final class IndexStore {
     public void install(StoredSegment segment) throws IOException {
         if (shown.withId(segment.id()) == null) {
             shown.add(segment);
+            uninstalled.add(segment.id());
         } else {
             segment.release();
         }
@@ -352,7 +376,8 @@ public final class IndexStore {
 
     /** Goes on with the segment that has the least left to install, and returns whether any has more. */
     public boolean installSome() throws IOException {
-        for (int left = INSTALLED_AT_ONCE; ; ) {
+        boolean hurried = installing() > 0 && rules.isBloatedUntilInstalled(shown.segments());
+        for (int left = INSTALLED_AT_ONCE * (hurried ? HURRIED : 1); ; ) {
             TableSegment next = shown.segments().stream()
                     .filter(segment -> !segment.isInstalled())
                     .min(Comparator.comparingInt(segment -> segment.stored.documents() - segment.installed))
@@ -364,11 +389,17 @@ public final class IndexStore {
                 table.offer(next);
             }
             if (next.isInstalled()) {
+                uninstalled.remove(next.stored.id());
                 planner.noteInstalled(next.stored.id());
                 pending.recount();
                 compact = false;
             }
         }
+    }
+
+    /** Whether a segment that was given to {@link #install} has more to install. Any thread may call. */
+    public boolean isInstalling(String id) {
+        return uninstalled.contains(id);
     }
 
     /** How many segments have more to install. */
@@ -404,6 +435,8 @@ public final class IndexStore {
         Map<Integer, Checkpoint.Shard> shards = shardsNow();
         Tally at = tally;
         droppedSinceCheckpoint = false;
+        saved = segmentSizes().keySet();
+        savedAndDroppedBytes.set(0);
         return () -> {
             List<String> names = checkpoints.write(copy, shards, false);
             List<IndexFiles.Identity> identities = new ArrayList<>();
@@ -440,6 +473,11 @@ public final class IndexStore {
     /** Whether another checkpoint would free the files of segments that are gone. Any thread may call. */
     public boolean hasDroppedSinceCheckpoint() {
         return droppedSinceCheckpoint;
+    }
+
+    /** Whether those files are a good part of the disk. Any thread may call. */
+    public boolean wouldCheckpointFreeMuch() {
+        return savedAndDroppedBytes.get() > Math.max(slackBytes(), tally.bytes() / 8);
     }
 
     /** Captures a shard as it is now, for hashing on another thread. */

@@ -4,10 +4,12 @@ import dev.shardlog.index.sources.SourceFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Chooses merges. Segments of like size are merged eight or more at a time, so a document is written again about three times
- * on its way to a segment of millions. Dead documents are left until they are a third of all.
+ * on its way to a segment of millions. Dead documents are left until they are a third of all. A merge writes at most a
+ * quarter of what is live, since its inputs stay on the disk until it is installed.
  */
 final class MergeRules {
     /** The share of their memory from which changed rows are indexed again. */
@@ -28,27 +30,71 @@ final class MergeRules {
 
     private static final double MOST_DEAD = 0.33;
 
+    /** The size of the segments, in times their live documents, from which freeing the disk cannot wait. Merges that keep up stay below it. */
+    private static final double BLOATED_FROM = 1.7;
+
     /** A merge takes some kilobytes for each field, however few documents its segments have. */
     private static final long EASY_FIELDS = 25_000;
 
     private final long mostFields;
+    private final long slackBytes;
 
-    /** @param mostFields how many fields the heap has room to merge */
-    MergeRules(long mostFields) {
+    /**
+     * @param mostFields how many fields the heap has room to merge
+     * @param slackBytes so much disk is not worth any trouble
+     */
+    MergeRules(long mostFields, long slackBytes) {
         this.mostFields = mostFields;
+        this.slackBytes = slackBytes;
     }
 
-    /** Empty if none is due that would write at most so many bytes. */
+    /** Segments of like size. Empty if none are due that would write at most so many bytes. */
     List<TableSegment> choose(List<TableSegment> all, long mostBytes) {
-        List<TableSegment> free = all.stream()
-                .filter(segment -> segment.isFree() && segment.stored.fields() <= mostFields)
-                .sorted(Comparator.comparingLong(TableSegment::liveBytes))
-                .toList();
-        List<TableSegment> chosen = ofLikeSize(free);
-        if (chosen.isEmpty()) {
-            chosen = mostlyDead(free);
-        }
+        List<TableSegment> chosen = ofLikeSize(
+                mergeable(all)
+                        .sorted(Comparator.comparingLong(TableSegment::liveBytes))
+                        .toList(),
+                roomAmong(all));
         return bytesOf(chosen) <= mostBytes ? chosen : List.of();
+    }
+
+    /** The segments with the most dead documents, that write at most so many bytes. Empty unless too much is dead. */
+    List<TableSegment> chooseToReclaim(List<TableSegment> all, long mostBytes) {
+        if (bytesOf(all) >= (1 - MOST_DEAD) * installedBytesOf(all)) {
+            return List.of();
+        }
+        List<TableSegment> byDead = mergeable(all)
+                .filter(segment -> segment.liveCount < (1 - MOST_DEAD) * segment.stored.documents())
+                .filter(segment -> segment.liveBytes() <= mostBytes)
+                .sorted(Comparator.comparingDouble(segment -> (double) segment.liveCount / segment.stored.documents()))
+                .toList();
+        return asManyAsFit(byDead, Math.min(mostBytes, roomAmong(all)));
+    }
+
+    boolean isBloated(List<TableSegment> all) {
+        return installedBytesOf(all) > BLOATED_FROM * bytesOf(all) + slackBytes;
+    }
+
+    /** The same, with the segments that are being installed. */
+    boolean isBloatedUntilInstalled(List<TableSegment> all) {
+        return all.stream().mapToLong(segment -> segment.stored.bytes()).sum()
+                > BLOATED_FROM * bytesOf(all) + slackBytes;
+    }
+
+    /** A merge's result and its inputs do not count twice. */
+    private static long installedBytesOf(List<TableSegment> all) {
+        return all.stream()
+                .filter(TableSegment::isInstalled)
+                .mapToLong(segment -> segment.stored.bytes())
+                .sum();
+    }
+
+    private long roomAmong(List<TableSegment> all) {
+        return Math.max(Math.max(slackBytes, 2 * TINY_BYTES), bytesOf(all) / 4);
+    }
+
+    private Stream<TableSegment> mergeable(List<TableSegment> all) {
+        return all.stream().filter(segment -> segment.isFree() && segment.stored.fields() <= mostFields);
     }
 
     /**
@@ -64,22 +110,23 @@ final class MergeRules {
         if (bytes < FOLDED_FROM * mostChangedBytes || bytes / changed * live < RELIEVED_FROM * mostChangedBytes) {
             return List.of();
         }
-        return all.stream()
-                .filter(segment -> segment.isFree() && segment.stored.fields() <= mostFields)
+        return mergeable(all)
                 .filter(segment -> segment.changed.count() > LEAST_CHANGED * segment.liveCount)
                 .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
                 .stream()
                 .toList();
     }
 
-    private List<TableSegment> ofLikeSize(List<TableSegment> bySize) {
+    private List<TableSegment> ofLikeSize(List<TableSegment> bySize, long mostBytes) {
         for (int first = 0; first + LEAST_SEGMENTS <= bySize.size(); first++) {
             long limit = Math.max(TINY_BYTES, SPREAD * bySize.get(first).liveBytes());
             if (bySize.get(first + LEAST_SEGMENTS - 1).liveBytes() <= limit) {
-                List<TableSegment> chosen = asManyAsFit(bySize.stream()
-                        .skip(first)
-                        .filter(segment -> segment.liveBytes() <= limit)
-                        .toList());
+                List<TableSegment> chosen = asManyAsFit(
+                        bySize.stream()
+                                .skip(first)
+                                .filter(segment -> segment.liveBytes() <= limit)
+                                .toList(),
+                        mostBytes);
                 if (chosen.size() > 1) {
                     return chosen;
                 }
@@ -88,20 +135,7 @@ final class MergeRules {
         return List.of();
     }
 
-    private List<TableSegment> mostlyDead(List<TableSegment> bySize) {
-        long bytes =
-                bySize.stream().mapToLong(segment -> segment.stored.bytes()).sum();
-        if (bytes - bytesOf(bySize) <= MOST_DEAD * bytes) {
-            return List.of();
-        }
-        List<TableSegment> byDead = bySize.stream()
-                .filter(segment -> segment.liveCount < (1 - MOST_DEAD) * segment.stored.documents())
-                .sorted(Comparator.comparingDouble(segment -> (double) segment.liveCount / segment.stored.documents()))
-                .toList();
-        return asManyAsFit(byDead);
-    }
-
-    private List<TableSegment> asManyAsFit(List<TableSegment> wanted) {
+    private List<TableSegment> asManyAsFit(List<TableSegment> wanted, long mostBytes) {
         List<TableSegment> chosen = new ArrayList<>();
         long fields = 0;
         for (TableSegment next : wanted) {
@@ -109,6 +143,7 @@ final class MergeRules {
             if (chosen.isEmpty()
                     || (chosen.size() < MOST_SEGMENTS
                             && fields + next.stored.fields() <= room
+                            && bytesOf(chosen) + next.liveBytes() <= mostBytes
                             && hasRoom(chosen, next))) {
                 chosen.add(next);
                 fields += next.stored.fields();

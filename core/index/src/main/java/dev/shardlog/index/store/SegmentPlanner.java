@@ -23,7 +23,7 @@ final class SegmentPlanner {
     /** Beyond one for each gibibyte. Every search, and every new key, visits them all. */
     private static final int MOST_SEGMENTS = 100;
 
-    private record Merge(List<TableSegment> inputs, long bytes) {}
+    private record Merge(List<TableSegment> inputs, long bytes, boolean reclaims) {}
 
     /** A changed row to index again. */
     private record Changed(int doc, Row row, @Nullable Mapping mapping) {}
@@ -47,14 +47,15 @@ final class SegmentPlanner {
             DocumentTable table,
             ShownDocuments shown,
             PendingDocuments pending,
-            long mostFields) {
+            long mostFields,
+            MergeRules rules) {
         this.files = files;
         this.builder = builder;
         this.table = table;
         this.shown = shown;
         this.pending = pending;
         this.mostFields = mostFields;
-        this.rules = new MergeRules(mostFields);
+        this.rules = rules;
     }
 
     /** The oldest pending documents that no job has, until they pass so many bytes. */
@@ -90,10 +91,21 @@ final class SegmentPlanner {
 
     /** Empty if no merge is due. */
     List<TableSegment> dueMerge(long mostBytes, long mostChangedBytes) {
-        long running = merges.values().stream().mapToLong(Merge::bytes).min().orElse(Long.MAX_VALUE);
+        long running = merges.values().stream()
+                .filter(merge -> !merge.reclaims())
+                .mapToLong(Merge::bytes)
+                .min()
+                .orElse(Long.MAX_VALUE);
         List<TableSegment> chosen = rules.choose(shown.segments(), Math.min(mostBytes, running / SMALLER));
         chosen = chosen.isEmpty() && !isMerging() ? rules.chooseToFold(shown.segments(), mostChangedBytes) : chosen;
         return MergeRules.bytesOf(chosen) <= mostBytes ? chosen : List.of();
+    }
+
+    /** One such merge runs at a time. It does not wait for the others, since under load there always are some. */
+    List<TableSegment> dueReclaim(long mostBytes) {
+        return merges.values().stream().anyMatch(Merge::reclaims)
+                ? List.of()
+                : rules.chooseToReclaim(shown.segments(), mostBytes);
     }
 
     /** Empty if no merge would free the memory of any field. */
@@ -115,9 +127,9 @@ final class SegmentPlanner {
     }
 
     /** Takes over a view that shows the table as it is now. */
-    SegmentJob merge(List<TableSegment> inputs, View view, Map<Integer, Long> searchable) {
+    SegmentJob merge(List<TableSegment> inputs, boolean reclaims, View view, Map<Integer, Long> searchable) {
         String id = files.newId();
-        merges.put(id, new Merge(inputs, MergeRules.bytesOf(inputs)));
+        merges.put(id, new Merge(inputs, MergeRules.bytesOf(inputs), reclaims));
         List<SegmentBuilder.Part> parts = new ArrayList<>();
         // The largest come first, so that their dictionaries are the ones that are kept.
         for (View.Leaf leaf : view.leaves()) {

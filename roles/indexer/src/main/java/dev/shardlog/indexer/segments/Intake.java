@@ -8,14 +8,13 @@ import dev.shardlog.indexer.segments.Peers.Peer;
 import dev.shardlog.indexer.segments.SegmentMessages.Offer;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Worker;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Intake {
     private static final long SMALL_BYTES = 32 << 20;
     private static final int SPARE_SEGMENTS = 32;
-
-    /** While a large merge is installed, its inputs are still here. */
-    private static final Duration LONGEST_BLOAT = Duration.ofSeconds(30);
 
     private static final int MOST_WAITING = 64;
     private static final int MOST_REMEMBERED = 4096;
@@ -67,6 +63,9 @@ final class Intake {
     private final Map<String, Begun> transfers = new HashMap<>();
     private final List<Arrived> waiting = new ArrayList<>();
 
+    /** The segment that has arrived last in each turn. */
+    private final Map<Turn, String> lastArrived = new EnumMap<>(Turn.class);
+
     /** Segments that have been here. One that was dropped holds nothing that this copy lacks. */
     private final SequencedSet<String> known = new LinkedHashSet<>();
 
@@ -77,7 +76,6 @@ final class Intake {
     private SegmentMessages.@Nullable Status status;
     private Map<String, Offer> offered = Map.of();
     private int installingFresh;
-    private long leanAwakeNs;
 
     Intake(SegmentExchange node, LocalCopy copy, Peers peers, Offers own, Runnable onArrival) {
         this.node = node;
@@ -85,15 +83,11 @@ final class Intake {
         this.peers = peers;
         this.own = own;
         this.onArrival = onArrival;
-        this.leanAwakeNs = node.loop.awakeNs();
     }
 
     /** Call whenever the leader, its status or this copy's positions may have changed. With no leader, all is given up. */
     void follow(@Nullable Peer peer) {
         SegmentMessages.Status latest = peer == null ? null : peer.status;
-        if (peer != leader) {
-            leanAwakeNs = node.loop.awakeNs();
-        }
         leader = peer;
         // A new leader's first status lists nothing, and what has come so far may well be on its list too.
         if (!Objects.equals(latest, status)
@@ -125,23 +119,11 @@ final class Intake {
                 .orElse(copy.applied());
     }
 
-    /**
-     * The largest merge that this copy needs of its own: small ones if it has far more segments than the leader, and any if it has
-     * long had twice the bytes with nothing left to take.
-     */
+    /** The largest merge that this copy needs of its own, which is none unless it has far more segments than the leader. */
     long mergeBytes() {
-        LongSummaryStatistics leaders = offered.values().stream()
-                .filter(offer -> !offer.merged())
-                .mapToLong(Offer::bytes)
-                .summaryStatistics();
-        if (own.sizes().stream().mapToLong(Long::longValue).sum() <= 2 * leaders.getSum() + SMALL_BYTES
-                || transfers.values().stream().anyMatch(begun -> begun.turn() == Turn.LARGE)) {
-            leanAwakeNs = node.loop.awakeNs();
-        }
-        if (node.loop.hasBeenAwake(leanAwakeNs, LONGEST_BLOAT)) {
-            return Long.MAX_VALUE;
-        }
-        long extra = own.sizes().size() - leaders.getCount() - SPARE_SEGMENTS;
+        long leaders =
+                offered.values().stream().filter(offer -> !offer.merged()).count();
+        long extra = own.sizes().size() - leaders - SPARE_SEGMENTS;
         return Math.max(0, extra) * SMALL_BYTES;
     }
 
@@ -160,6 +142,7 @@ final class Intake {
             if (leader != null
                     && !transfers.containsKey(offer.id())
                     && waiting.size() < MOST_WAITING
+                    && (offer.fresh() || !isStillInstalling(turn))
                     && transfers.values().stream()
                                     .filter(new Begun(turn, leader)::equals)
                                     .count()
@@ -167,6 +150,13 @@ final class Intake {
                 transfer(offer, turn);
             }
         }
+    }
+
+    /** A busy copy installs more slowly than it transfers, and merged segments would pile up on its disk. */
+    private boolean isStillInstalling(Turn turn) {
+        String id = lastArrived.get(turn);
+        return id != null
+                && (waiting.stream().anyMatch(arrived -> arrived.offer().id().equals(id)) || own.isInstalling(id));
     }
 
     /** A copy that is further behind could not install it before the leader has merged it again. */
@@ -202,6 +192,7 @@ final class Intake {
                 segment -> {
                     transfers.remove(id);
                     remember(id);
+                    lastArrived.put(turn, id);
                     node.counts.takenBytes += offer.bytes();
                     waiting.add(new Arrived(segment, offer, offer.fresh() ? positionsOf(segment) : leadersApplied));
                     startTransfers();

@@ -75,6 +75,10 @@ final class Offers {
         return present.containsKey(id) || fresh.containsKey(id) || installing.contains(id);
     }
 
+    boolean isInstalling(String id) {
+        return installing.contains(id) || copy.store().isInstalling(id);
+    }
+
     Collection<Long> sizes() {
         return present.values();
     }
