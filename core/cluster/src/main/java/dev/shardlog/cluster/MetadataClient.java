@@ -167,8 +167,8 @@ public final class MetadataClient implements Metadata {
         if (round == null) {
             round = new CompletableFuture<>();
             nextSync = round;
-            syncRound.request();
         }
+        syncRound.request();
         return loop.within(timings.metadataCall(), "reading the metadata", round);
     }
 
@@ -300,7 +300,10 @@ public final class MetadataClient implements Metadata {
         loop.when(
                 read.whenComplete((delta, error) -> {
                             syncRounds--;
-                            syncRound.request();
+                            syncRound.hurryIfLone();
+                            if (nextSync != null) {
+                                syncRound.request();
+                            }
                         })
                         .thenCompose(delta -> reach(delta, since)),
                 round::complete,

@@ -23,7 +23,7 @@ public final class MetadataProtocol {
     /** A caller that has a relay gives this as its version, so that the leader's answer carries no patches. */
     public static final long VERSION_ONLY = Long.MAX_VALUE;
 
-    /** The least time between two linearizable reads of a member, or of a gateway. Those asked for meanwhile share one. */
+    /** The least time between two linearizable reads of a member, or of a gateway. Those asked for meanwhile share one. After a read that served one caller, the next may begin at its end. */
     public static final Duration READ_GAP = Duration.ofMillis(2);
 
     private MetadataProtocol() {}

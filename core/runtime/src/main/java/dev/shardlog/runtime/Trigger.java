@@ -8,7 +8,8 @@ public final class Trigger {
     private final Loop loop;
     private final long minGapNs;
     private final Runnable task;
-    private boolean armed;
+    private int requests;
+    private int servedLast;
     private long earliestNs;
     private Loop.@Nullable Timer delayed;
 
@@ -21,10 +22,9 @@ public final class Trigger {
     }
 
     public void request() {
-        if (armed) {
+        if (requests++ > 0) {
             return;
         }
-        armed = true;
         long waitNs = earliestNs - loop.nowNs();
         if (waitNs > 0) {
             delayed = loop.schedule(Duration.ofNanos(waitNs), this::run);
@@ -43,6 +43,13 @@ public final class Trigger {
         }
     }
 
+    /** Hurries if the last run served a single request. A caller that waits for each answer gains nothing from the gap. */
+    public void hurryIfLone() {
+        if (servedLast == 1) {
+            hurry();
+        }
+    }
+
     /** Called from the task, makes the gap before the next run this long instead. */
     public void restFor(Duration gap) {
         earliestNs = loop.nowNs() + gap.toNanos();
@@ -50,7 +57,8 @@ public final class Trigger {
 
     private void run() {
         delayed = null;
-        armed = false;
+        servedLast = requests;
+        requests = 0;
         earliestNs = loop.nowNs() + minGapNs;
         task.run();
     }

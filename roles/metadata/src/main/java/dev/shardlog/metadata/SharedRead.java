@@ -29,14 +29,17 @@ final class SharedRead<T> {
     CompletableFuture<T> join() {
         if (next == null) {
             next = new CompletableFuture<>();
-            begin.request();
         }
+        begin.request();
         return next;
     }
 
     private void begin() {
         CompletableFuture<T> round = requireNonNull(next);
         next = null;
-        loop.when(completedFuture(read).thenCompose(Supplier::get), round::complete, round::completeExceptionally);
+        loop.when(
+                completedFuture(read).thenCompose(Supplier::get).whenComplete((value, error) -> begin.hurryIfLone()),
+                round::complete,
+                round::completeExceptionally);
     }
 }

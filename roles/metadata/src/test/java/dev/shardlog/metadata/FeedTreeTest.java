@@ -160,6 +160,26 @@ final class FeedTreeTest {
     }
 
     @Test
+    void readsThatFollowOneAnotherWaitForNoGap() {
+        growTo(3);
+        SimNode loop = rig.world.start("gateway");
+        MetadataClient client = new MetadataClient(loop, loop.network(), clients.getFirst());
+        rig.runMillis(1000);
+        long apartNs = 0;
+        long inARowNs = 0;
+        for (int read = 0; read < 100; read++) {
+            rig.runMillis(10);
+            long start = loop.nowNs();
+            rig.world.await(client.sync());
+            long between = loop.nowNs();
+            rig.world.await(client.sync());
+            apartNs += between - start;
+            inARowNs += loop.nowNs() - between;
+        }
+        assertThat(inARowNs).isLessThan(apartNs * 5 / 4);
+    }
+
+    @Test
     void aReadThroughARelayOrASiblingIsNeverStale() {
         growTo(40);
         SimNode other = rig.world.start("second-loop");
