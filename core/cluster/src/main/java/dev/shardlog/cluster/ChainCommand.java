@@ -18,7 +18,7 @@ public sealed interface ChainCommand extends Command {
             links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> {
                 Chain linked = shard.chain().link(link);
                 // A writer proposes a link until it commits, so one that never may is made to take the shard over.
-                return Roster.wroteToDeparted(draft, link.next().placement()) && !linked.equals(shard.chain())
+                return Roster.wroteToFormerBroker(draft, link.next().placement()) && !linked.equals(shard.chain())
                         ? shard.ownedBy(shard.owner())
                         : shard.with(linked);
             }));
@@ -32,7 +32,7 @@ public sealed interface ChainCommand extends Command {
         @Override
         public void applyTo(Draft draft) {
             segments.stream()
-                    .filter(segment -> !Roster.wroteToDeparted(draft, segment.placement()))
+                    .filter(segment -> !Roster.wroteToFormerBroker(draft, segment.placement()))
                     .forEach(segment -> draft.changeChain(segment.id().shard(), chain -> chain.announce(segment)));
         }
     }

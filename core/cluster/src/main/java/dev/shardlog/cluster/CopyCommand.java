@@ -55,8 +55,8 @@ public sealed interface CopyCommand extends Command {
     record AdoptCopy(SegmentId segment, SegmentId copy, Destination at) implements CopyCommand {
         @Override
         public void applyTo(Draft draft) {
-            if (Roster.wroteToDeparted(draft, at.placement())) {
-                throw Failure.conflict("a broker has left since the copy was begun");
+            if (Roster.wroteToFormerBroker(draft, at.placement())) {
+                throw Failure.conflict("a broker has left since the copy was begun, or has restarted");
             }
             draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
         }

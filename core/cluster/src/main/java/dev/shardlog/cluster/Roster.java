@@ -55,15 +55,18 @@ final class Roster {
         }
     }
 
-    /** Whether blocks were sent to a broker that has left since. They must not become part of the log. */
-    static boolean wroteToDeparted(Draft draft, Placement placement) {
+    /**
+     * Whether blocks were sent to a broker that has left or restarted since. They must not become part of the log: a new run
+     * keeps in mind that its disk began empty only for the segments that a chain named when it joined.
+     */
+    static boolean wroteToFormerBroker(Draft draft, Placement placement) {
         return !draft.replaysOldLog()
                 && placement.holders().stream().anyMatch(holder -> {
                     Member member = draft.before.members().get(holder.name());
                     return holder.incarnation() != 0
                             && member != null
                             && member.role() == Role.BROKER
-                            && draft.before.hasLeft(holder.name());
+                            && (member.incarnation() != holder.incarnation() || draft.before.hasLeft(holder.name()));
                 });
     }
 

@@ -6,7 +6,6 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
-import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
 import java.util.List;
 import java.util.Optional;
@@ -60,8 +59,7 @@ final class Departures {
     }
 
     private static boolean isOpenOn(Shard shard, String server) {
-        Segment open = shard.chain().open();
-        return open != null && open.placement().names(server);
+        return shard.chain().unended().stream().anyMatch(segment -> segment.placement().names(server));
     }
 
     private static long shards(ClusterState state, Predicate<Shard> test) {

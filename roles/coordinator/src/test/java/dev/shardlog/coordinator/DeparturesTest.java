@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.CopyCommand;
@@ -13,6 +14,8 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.Link;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
@@ -124,6 +127,23 @@ class DeparturesTest {
 
         state = state.apply(Departures.plan(state).orElseThrow());
         assertThatThrownBy(() -> state.apply(adopt)).hasMessageContaining("has left since the copy was begun");
+    }
+
+    @Test
+    void anObjectLogServiceStaysWhileAnAnnouncedSegmentIsOnIt() {
+        join(Role.WRITER, "w1", "w2");
+        join(Role.OBJECT_LOG, "old", "new");
+        Placement onNew = new Placement(List.of(new Placement.Holder("new", 1)));
+        Placement onOld = new Placement(List.of(new Placement.Holder("old", 1)));
+        Link first = new Link(
+                null, new Segment.End(0, 0, 0), Segment.open(new SegmentId(0, 1, 0), "objects", onNew, 0));
+        state = state.apply(new ChainCommand.Extend(List.of(first), List.of()))
+                .apply(new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(0, 1, "w2"))))
+                .apply(new ChainCommand.Announce(
+                        List.of(Segment.announcement(0, 2, new Destination("objects", onOld)))));
+        dismiss("old");
+        assertThat(Departures.progress(state)).containsExactly("old to hand over 1 shards");
+        assertThat(Departures.plan(state)).isEmpty();
     }
 
     @Test

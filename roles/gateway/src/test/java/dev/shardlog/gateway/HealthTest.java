@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.Health.Color;
 import dev.shardlog.client.api.Status;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.HistoryEvent;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Destination;
+import dev.shardlog.log.Segment;
+import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import java.util.List;
@@ -74,6 +79,21 @@ class HealthTest {
             cluster.checkpoint(1);
         });
         assertHealth(Color.RED, "no writes are taken by shard 1", "1 of 3 object stores");
+    }
+
+    @Test
+    void aBackendWithOnlyAnAnnouncedSegmentIsStillNeeded() {
+        served.change(cluster -> {
+            cluster.apply(new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(1, 1, "writer-2"))));
+            Destination at = new Destination("objects", new Placement(List.of(new Holder("object-log-1", 1))));
+            cluster.apply(new ChainCommand.Announce(List.of(Segment.announcement(1, 2, at))));
+            cluster.down("object-store-1", "object-store-2");
+        });
+        assertHealth(Color.RED, "no writes are taken by shard 1", "1 of 3 object stores");
+        assertThat(served.api.backends().join().backends())
+                .filteredOn(backend -> backend.name().equals("objects"))
+                .singleElement()
+                .satisfies(backend -> assertThat(backend.segments()).isOne());
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.protocol.Ack;
@@ -208,5 +209,39 @@ class TakeoverTest {
 
         assertThat(scene.shard(0).isOpen()).isFalse();
         assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains("came back with an empty disk");
+    }
+
+    /** The new runs see no segment that names the old ones, so they forget that their disks began empty. */
+    @Test
+    void twoDisksThatAreEmptiedBeforeALinkCommitsLoseNoBridgedWrite() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 3, 3, 2), OBJECTS);
+        scene.runMillis(6000);
+        scene.call(0).await();
+        scene.until("a roll", () -> scene.open(0).start() == 1 && scene.open(0).checkpointed());
+        String old = scene.owner(0);
+        Wires.Rule links = scene.holdLinksOf(old);
+        scene.order(BROKERS);
+        scene.until("a proposed link", () -> links.hits() > 0);
+        Wires.Rule third = scene.world
+                .wires()
+                .drop(message -> isAppend(message) && message.to().equals("broker-3"));
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+
+        for (String broker : List.of("broker-1", "broker-2")) {
+            scene.cluster.node(broker).kill();
+            scene.cluster.start(broker, new SimDisk(scene.world.random()));
+        }
+        scene.runMillis(1500);
+        Chain before = scene.shard(0).chain();
+        links.lift();
+        scene.until("the link's commit", () -> !scene.shard(0).chain().equals(before));
+        assertThat(scene.owner(0)).isEqualTo(old);
+        scene.cluster.node(old).pause();
+        scene.awaitTakeover(0, old);
+        third.lift();
+
+        assertThat(scene.call(0).await().position()).isEqualTo(2);
+        scene.cluster.node(old).resume();
+        assertThat(scene.verify()).isEqualTo(3);
     }
 }

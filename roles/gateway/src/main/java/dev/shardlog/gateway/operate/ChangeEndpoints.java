@@ -65,7 +65,7 @@ public final class ChangeEndpoints {
 
     private static BackendList.BackendView view(ClusterState state, BackendSpec spec) {
         List<Segment> held = state.shards().stream()
-                .flatMap(shard -> shard.chain().segments().stream())
+                .flatMap(shard -> shard.chain().kept())
                 .filter(segment -> segment.backend().equals(spec.name()))
                 .toList();
         return new BackendList.BackendView(
