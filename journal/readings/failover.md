@@ -36,6 +36,26 @@ The bytecode of 0.9 keeps a waiting batch, and checks the term. A detour needs t
 
 A new case of `StallTest` fails without the patience for a writer's first contact, and one of `MembershipTest` covers a writer whose certificate ends.
 
+## A second reading: every user of a chain's segments
+
+The gap left in the watermark's guard was wider than announcements, which `Registry.follow` shows by now. **A segment is stored before any chain names it**, so no view
+of the chains, however fresh, shows that a server holds nothing that matters. Two places assumed that. Each test failed before its mend.
+
+| Fault | Mend | Test |
+|---|---|---|
+| **A lost write.** An heir that saw no open segment raised the watermark past an object that it could not read. Its segment was linked later, and a sealer whose listing lacked the key gave a tail of 0 for 1 | The guard asks no chain | `LateListingTest` |
+| **A lost write.** Two brokers came back empty while a bridge's link was held, and forgot that, since no chain named their old runs. The link then committed, and dropped the old segment's copy of a bridged write | A link, an announcement or a drain's copy that names a broker's earlier run is refused, like one that names a departed broker | `twoDisksThatAreEmptiedBeforeALinkCommitsLoseNoBridgedWrite` |
+| A leaving object log service was let go with an announced segment on it | `Departures` counts it | `DeparturesTest` |
+| Health did not name a dead backend that only an announced segment needed, and `drain` could say that such a backend held nothing | Both count it | `HealthTest`; only its first half was seen to fail |
+
+The brokers' test first passed without its mend: the link that it held was a roll's.
+
+Both mends have a price. An object that stays unreadable keeps a dead incarnation's later objects from cleanup, until it is mended or deleted. Naming it in the watermark would avoid that, but needs
+a new format. And a broker's restart that overtakes a link now costs that shard a takeover, where it cost a cut; that was not timed.
+
+Read with no finding: the brokers' `Reconciler`, `Relocator` and `AppendGuard`; `PackSweeper`, `Cleaner`, `Trimmer`, `Drainer`, `LetGo`, `Dismiss`, fences and `Losses`; the detours for aliases and
+inquiries, `Handover.heirsOf`, parked entries, `Spellings`, and `Fallback`'s longer wait for a slow store. The check for a wrong bucket leaves announced segments out, since nothing says that they were ever stored.
+
 ## Left
 
 - A takeover needs the announced segment's backend too, even if that segment is empty. So a second lost owner, together with a fault of that backend, stalls a shard that the open segment alone would not.

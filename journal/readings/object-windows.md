@@ -39,6 +39,6 @@ New, and seen to fail without their guards: brokers drop stale reads (`ReadsTest
 
 ## Left
 
-- The new rule for the watermark sees linked segments only. An announced segment whose last object cannot be read is still exposed, if its writer and its service both die and a listing then loses that key.
+- The new rule for the watermark saw linked segments only. A [later reading](failover.md) closed that.
 - Runs in windows do not say when they were first sent. So an unreadable shared object holds up the seal of each segment that lies wholly in windows, where a later shared object used to rule it out.
 - Goodput after the catalog has filled is not measured.

@@ -59,7 +59,8 @@ final class Departures {
     }
 
     private static boolean isOpenOn(Shard shard, String server) {
-        return shard.chain().unended().stream().anyMatch(segment -> segment.placement().names(server));
+        return shard.chain().unended().stream()
+                .anyMatch(segment -> segment.placement().names(server));
     }
 
     private static long shards(ClusterState state, Predicate<Shard> test) {

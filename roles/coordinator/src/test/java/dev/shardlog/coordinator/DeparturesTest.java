@@ -135,8 +135,8 @@ class DeparturesTest {
         join(Role.OBJECT_LOG, "old", "new");
         Placement onNew = new Placement(List.of(new Placement.Holder("new", 1)));
         Placement onOld = new Placement(List.of(new Placement.Holder("old", 1)));
-        Link first = new Link(
-                null, new Segment.End(0, 0, 0), Segment.open(new SegmentId(0, 1, 0), "objects", onNew, 0));
+        Link first =
+                new Link(null, new Segment.End(0, 0, 0), Segment.open(new SegmentId(0, 1, 0), "objects", onNew, 0));
         state = state.apply(new ChainCommand.Extend(List.of(first), List.of()))
                 .apply(new MemberCommand.Assign(List.of(new MemberCommand.Assign.Move(0, 1, "w2"))))
                 .apply(new ChainCommand.Announce(

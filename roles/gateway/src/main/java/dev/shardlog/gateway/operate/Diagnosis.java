@@ -171,7 +171,10 @@ final class Diagnosis {
     }
 
     private static boolean uses(Shard shard, String backend) {
-        return shard.desired().equals(backend) || shard.backend().equals(backend) || shard.chain().unended().stream().anyMatch(segment -> segment.backend().equals(backend));
+        return shard.desired().equals(backend)
+                || shard.backend().equals(backend)
+                || shard.chain().unended().stream()
+                        .anyMatch(segment -> segment.backend().equals(backend));
     }
 
     /** A writer needs no metadata to go on, but cannot confirm its tails without it. */
