@@ -31,6 +31,8 @@ final class Dials {
         boolean everAnswered;
         long unansweredNs;
         int refusals;
+        boolean everRecovered;
+        long recoveredNs;
         String failure = "no answer";
 
         Dial(long incarnation) {
@@ -69,10 +71,14 @@ final class Dials {
         dials.remove(node.name());
     }
 
-    /** Whether the node has answered, and nothing since speaks against it. */
+    /**
+     * Whether the node has answered, and nothing since speaks against it. When the leader's own links heal, nodes answer
+     * again one by one, so the first does not count until the others have had their time.
+     */
     boolean answers(Member node) {
         Dial dial = dialOf(node);
         return dial.everAnswered
+                && (!dial.everRecovered || loop.hasElapsed(dial.recoveredNs, timings.linkSilence()))
                 && dial.refusals == 0
                 && dial.unansweredNs <= timings.overdueHeartbeat().toNanos();
     }
@@ -118,7 +124,12 @@ final class Dials {
         });
     }
 
-    private static void answered(Dial dial) {
+    private void answered(Dial dial) {
+        if (dial.refusals >= REFUSALS
+                || dial.unansweredNs >= timings.linkSilence().toNanos()) {
+            dial.everRecovered = true;
+            dial.recoveredNs = loop.nowNs();
+        }
         dial.everAnswered = true;
         dial.waiting = false;
         dial.unansweredNs = 0;

@@ -255,6 +255,22 @@ class StallTest {
         assertThat(day.epochs()).isEqualTo(epochs);
     }
 
+    @Test
+    void noShardMovesWhenTheLeaderReachesTheWritersAgainOneByOne() {
+        Day day = new Day(BROKERS, 1);
+        List<Integer> epochs = day.epochs();
+        List<Runnable> heals = day.cluster.names(Role.WRITER).stream()
+                .map(writer -> day.cut(List.of(day.cluster.leader()), List.of(writer), true))
+                .toList();
+        day.scene.runMillis(8000);
+        for (Runnable heal : heals) {
+            heal.run();
+            day.scene.runMillis(120);
+        }
+        day.cluster.awaitGreen();
+        assertThat(day.epochs()).isEqualTo(epochs);
+    }
+
     @ParameterizedTest
     @MethodSource("days")
     void aDeadBackendIsLeft(String start, int seed) {
