@@ -33,7 +33,8 @@ the only one that could be called. It is now no heir for 400 ms.
 | The same | **1,106** | 189 | 536 | 558 | 928 | 3,717 |
 | The same | 932 | 260 | 530 | 580 | 922 | 3,695 |
 
-The cut-off writer's shards moved after about 500 ms. We guess that the rest is the heir's first segment, which opens on the cold target with no lead-in. That was not traced.
+The cut-off writer's shards moved after about 500 ms. We guessed that the rest was the heir's first segment, which opens on the cold target with no lead-in.
+A trial in which the heir began on the old backend gave 1,357 and 1,013 ms, pinned, and was dropped. The cause is not known.
 
 `catching-up.json`, pinned. The limits are 1,000 ms, 300 ms and 25 s. With 4,096 shards the longest waits follow the writer's death, and the generator ran 30 to 43 ms late at its p99.
 
