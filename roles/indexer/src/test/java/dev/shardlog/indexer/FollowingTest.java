@@ -143,15 +143,22 @@ class FollowingTest {
         }
         assertThat(answers.getFirst().at("/0/hits")).isNotEmpty();
         if (!scoresAreExact) {
-            double best = answers.getFirst().at("/0/max_score").asDouble();
+            JsonNode first = answers.getFirst().get(0).deepCopy();
             for (JsonNode answer : answers) {
-                assertThat(answer.at("/0/max_score").asDouble()).isCloseTo(best, withinPercentage(0.1));
-                ((ObjectNode) answer.get(0)).remove("max_score");
-                answer.at("/0/hits").forEach(hit -> ((ObjectNode) hit).remove("_score"));
+                removeIfClose(answer.get(0), first, "max_score");
+                for (int hit = 0; hit < first.get("hits").size(); hit++) {
+                    removeIfClose(answer.at("/0/hits/" + hit), first.at("/hits/" + hit), "_score");
+                }
             }
         }
         assertThat(answers).containsOnly(answers.getFirst());
         rig.assertAgreesWithModel("shop");
+    }
+
+    private static void removeIfClose(JsonNode actual, JsonNode expected, String score) {
+        assertThat(((ObjectNode) actual).remove(score).doubleValue())
+                .isPositive()
+                .isCloseTo(expected.get(score).doubleValue(), withinPercentage(0.1));
     }
 
     @Test
