@@ -25,7 +25,7 @@ One indexer of 2 GB at 4c913c8d, on a busy machine, with documents of 150 string
 | Test | Judgement |
 |---|---|
 | `WideMergesTest`, deleted | Its three cases are back in `MergeRulesTest`, with one for a merge's limit in bytes |
-| `FollowingTest`, cut to 2,000 documents | The scores differed because statistics are estimates beyond 2,048 documents, as the manual says. The 3,000 are back beside them: all is equal but the best score, which is within 0.1% |
+| `FollowingTest`, cut to 2,000 documents | The scores differed because statistics are estimates beyond 2,048 documents, as the manual says. The 3,000 are back beside them: all is equal but the scores, each of which is within 0.1% |
 | `DamageTest`, `RecoveryTest`, `SnapshotsTest` | As strict for the files that small segments have. No test damages the separate Lucene files of a segment over 16 MiB, which go through the same checked folder |
 | The indexer's `UpgradeTest` | It now imitates the old files. `StoredFormatTest` and `MigrationTest` open real ones |
 | `StoreTest`, `FieldMemoryTest`, `CapacityTest`, `StoredFormatTest`, `JsonSpansTest`, `InverterTest` | Ported with no loss found. `JsonSpansTest` no longer compares a member's kind, which is no longer recorded |
@@ -36,3 +36,28 @@ One indexer of 2 GB at 4c913c8d, on a busy machine, with documents of 150 string
 - A follower's and a new leader's limits on merging have no test of their own: they need segments of tens of megabytes.
 - A follower never merges away its dead documents while any large transfer runs, and a merge keeps the files of all the segments of its view, not only its inputs'.
 - A text field can hold `1e999` from a release before 0.3.0. A dotted `set` of a live field is then accepted, which the whole source would refuse. Every copy does the same.
+
+## A second reading, at f89652a9
+
+Read line by line: `Peers`, `Indexing`, `LeaderProgress`, `Intake`, `KeyHints`, `DocumentTable` with `Pending.unseen`, `BuildDeadline`, `FreshSeeds`, `Snapshots`,
+`SnapshotScrubber`, and the bounds on disk use: `MergeRules`, `SegmentPlanner`, `CheckpointPace` and `Upload`. No lost, doubled or stale document, deleted last copy,
+or text that stays unsearchable was found.
+
+- `unseen` is set only when no segment shows the key. Only `offer` can then show it, and that removes the pending document or clears the mark. A checkpoint restores it as false.
+- A hint counts only if its document is live and has the whole key, so a segment's number can be used again.
+- `Upload` unpins each file once: a file leaves its queue as it is unpinned, and the rest are unpinned only after the last task has ended.
+
+| Taken out | Cases of `StoreModelTest` that fail, of 12 |
+|---|---|
+| Clearing `unseen` when an older text is shown | 12 |
+| Setting it only for a key that did not exist | 12 |
+| The check that a hint's document is within its segment | 8 |
+
+`FollowingTest`'s load of 3,000 documents compared the hits and their order, but only the best score. Each hit's score is now within 0.1% on every copy.
+
+Left, from reading alone. Each costs time, and none changes an answer:
+
+- If the first two copies apply the log but cannot invert, a third waits for them while writes keep coming, until their buffers are full and 30 s more have passed. Meanwhile it inverts only about a mebibyte every 30 s.
+- A slow copy can follow a fit one that follows it, if it missed a moment in which that one was slow. Both invert their late text, until the first is fit again.
+- `passOnce` does not try again if the manifest cannot be read just then. The first replica's regular pass remains.
+- A new coordinator forgets `BuildDeadline`'s doubled patience, so a build that needs it has to be given up once more.
