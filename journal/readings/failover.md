@@ -63,3 +63,24 @@ inquiries, `Handover.heirsOf`, parked entries, `Spellings`, and `Fallback`'s lon
 - Appends that are lost while knocks pass cost 3 to 4 s, not 1.
 - Nothing tests how long names are cached, or a client that meets an ended certificate. A node refuses to load one, so that test would race the clock.
 - The shards that a healthy writer lost at a load near 190 were not looked into.
+
+## A second reading: refused links, lone reads and late appends
+
+Read: 837a69f5, 8a2b9d29, a05b2b2a, 90626902, caea55a5 and 635d519b. No lost write or stale read was found, and no code was changed.
+
+**One stall, reproduced and not mended.** A refused link makes its writer take the shard over, and a takeover must seal the old segment. If that link was a fallback from a dead
+backend, the shard waits until the backend returns. In the simulator: pause both object logs, hold the link to the brokers, restart one broker with its disk, and let the link go.
+The shard was still closed 60 s later, and opened with nothing acknowledged lost once the object logs resumed. Without the restart it fell back. The broker has to join between the writer's
+choice of a placement and the link's commit. Letting the link pass if only one holder has restarted looks unsafe, since that disk may have been emptied of one of a write's two copies.
+A mend needs a new transition, in which a writer that has released nothing over the bridge replaces a link that can no longer commit.
+
+| Change | Verdict, from reading |
+|---|---|
+| Refusing what was written to a former broker | It does not loop: the state that shows the new epoch shows the new run too, and placements are chosen again. A link that has committed, or is of an old epoch, changes nothing. Old logs skip the check |
+| The same, for an announced segment | `isStillGood` accepts a placement with one restarted holder, whose link is then refused. That costs a second takeover, which adopts the segment if it has writes |
+| The same, for a drain | A copy starts again if one of its brokers restarts, so it does not end while one restarts more often than a copy takes |
+| The watermark near unread objects | It only holds the watermark back in more cases |
+| `Trigger.hurryIfLone` | A round still serves only the calls made before it began. Only the gap changes |
+| `Timings.lateAppend` | It delays only the verdict "slow", not "has stopped answering" |
+| `Dials.answers` | It keeps a writer from being an heir for one `linkSilence`, and takes no shard from it |
+| The check of a writer cut off from all its clients | The old one could not be met without moving every shard. Each shard must still acknowledge within the same limit, and every try is still judged. It does not show that other gateways reach that writer's shards. Of concurrent acknowledgements, the one sent first dates the write, where the one answered first would be stricter |
