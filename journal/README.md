@@ -96,6 +96,8 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 
 | Entry | Subject |
 |---|---|
+| [The search tier, run whole](search-tier-under-load.md) | Overload multiplied the inverting, so followers now wait for a leader that moves on |
+| [The search tier on real machines](search-tier-on-machines.md) | A quarter of the full cluster: what held, and what did not |
 | [Searching 60 sets of replicas](search-fan-out.md) | Each is asked for its share of the hits, and retries back off |
 | [Snapshots against the object log](snapshot-traffic.md) | Uploads are spread over their period, and the store gives them their own lane |
 | [Placing shards by load](placement.md) | Only hot shards get a weight, and it lives in the metadata |
@@ -107,6 +109,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 |---|---|
 | [Can the checks fail?](guards.md) | Fifteen guards were removed in turn, to see what notices |
 | [The independent check](independent-check.md) | A recorder and a judge that share no code with the product |
+| [Waits under faults](waits-under-faults.md) | The worst day and catching up, on real processes |
 | [Long runs](soak.md) | Hours of faults on real processes, a million seeds, true power loss, overload and damage |
 | [A review of the design](review.md) | What was written twice, what nothing used, and what was left |
 | [Second readings](readings) | Each protocol was read line by line by someone who had not written it |
