@@ -59,7 +59,18 @@ The steady cost of about 8% stands, and the switch's 400 and 368 ms at 8df87e4 (
 
 ## Side by side
 
-Two alternating runs each on a quiet machine are in [the manual](../docs/performance.md#this-release-beside-020). Two earlier sets of three ran on a host whose other tenants
+Two alternating runs each, on a quiet machine:
+
+| | `d2ff5ff` | 0.2.0 |
+|---|---|---|
+| Worst shard's p99 across its switch to objects, ms | 201, 177 | 193, 187 |
+| The same, back | 168, 161 | 147, 160 |
+| The same measure on objects with no switch | 177, 184 | 184, 186 |
+| Query p99 of the whole run, cold start included, ms | 23, 31 | 49, 159 |
+| Cores of all nodes | 12.4, 12.9 | 11.8, 12.2 |
+| Checks passed, of 12 | 12, 12 | 12, 12 |
+
+Two earlier sets of three ran on a host whose other tenants
 took up to 1,757 s of CPU from a run. The figure is the worst shard's p99 across the switch to objects, in ms, and the CPU that was taken, in s.
 
 | Set | 0.2.0 | The candidate |

@@ -30,6 +30,13 @@ and merging, and the compilers' 5 at first and 2 at the end. 2 by 8 was not run 
 | The sweep of notes walked all pending documents, 4 to 11% of that lane | It walks the notes |
 | A local cluster had three zones, so its copies shared nothing | It has one. And one zone gets a partition for each four indexers, since copies on one machine bring no cores |
 
+The whole scenario then ran on a machine of 32 cores, three times in turn with 5dd18ee. The host kept the first old run waiting for 40 CPU-seconds, and the others for under 4.
+
+| | Query p99, ms | Text, worst second's p99, ms | Failed queries | Indexer cores |
+|---|---|---|---|---|
+| 5dd18ee, whose generator ran late | Infinite, infinite, 1,362 | 28,770, 9,929, 3,242 | 21%, 2.8%, none | 26, 24, 23 |
+| e6773097 | 297, 140, 241 | 1,392, 961, 1,043 | None | 20, 20, 20 |
+
 ## The storefront does not hold
 
 `storefront.json` for 45 s without its switches, with 6 indexers in one zone. Its own rates, scaled to 20 cores, are about the first two rows'.

@@ -57,3 +57,11 @@ In the first of these, the writers fell back to the brokers 11 s into the catchi
 | `37643c4b`, pinned | 252 | 253 | 70 | **435** | 14.3 |
 
 In the last, 0.57% of the queries failed, and the worst second's writes took 1,512 ms to be visible.
+
+## Zones on real machines
+
+One run at e6773097, on [a quarter of the full cluster](search-tier-on-machines.md) with 100,000 writes a second, 30 indexers and a slow consumer. Two zones in turn were cut off for 15 s, each just after a switch
+was ordered. The generators and the store still reached every zone. All 11 million writes were checked, and every promise was kept.
+
+**The longest wait was 4.8 to 5.5 s** in the four generators, against a target of 1 s, and 0.4 to 0.5% of the queries failed. The first switch ended in 4.5 s, and the second only when its zone returned.
+We did not find which of the four events cost the most. A zone held a third of the brokers and services, and clients that still reach a cut-off writer are a harder case than the simulator's.

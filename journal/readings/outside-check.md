@@ -51,3 +51,8 @@ No run showed a wrong answer, or a lost, doubled or reordered write.
 - **The scenario asked for the impossible at first:** that a writer which is cut off from all other gateways write to their shards. Each shard may now use any gateway in that one case.
   Its shards stay with it, so clients of the other gateways wait for as long as that cut lasts.
 - **`members` rewrote a node's configuration in place** while a client read its port from it, which crashed the client. It now replaces the file.
+
+## After the last mends
+
+At e6773097, on separate machines of 8 cores, all 16 seeded scenarios of `testing/promises` passed: the four new ones with seeds 3 and 4, and the others with seed 42. So did 81 of 82 other outside cases.
+The one that failed was a second copy of `members`, whose own client again read a `node.yaml` while its scenario rewrote it.
