@@ -1,5 +1,7 @@
 package dev.shardlog.client;
 
+import java.util.Objects;
+import java.util.Arrays;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
@@ -23,10 +25,14 @@ public record Appended(
         @Nullable String[] indexes,
         BitSet inDoubt,
         @Nullable Failure failure) {
-    /** Every write's ack, or else the reason is thrown. It is {@code INVALID} only if nothing is logged. */
+    /** Every write's ack, or else the reason is thrown. It is {@code INVALID} or {@code TOO_LARGE} only if nothing is logged. */
     public List<Ack> all() {
         if (failure != null) {
-            throw failure;
+            boolean saysNothingIsLogged =
+                    failure.kind() == Failure.Kind.INVALID || failure.kind() == Failure.Kind.TOO_LARGE;
+            throw saysNothingIsLogged && !isUntouched()
+                    ? Failure.retryable("part of the request may be logged, so send it again: " + failure.getMessage())
+                    : failure;
         }
         List<Ack> all = new ArrayList<>(acks.length);
         String homeless = null;
@@ -42,5 +48,10 @@ public record Appended(
             throw all.isEmpty() ? Aliases.noWriteIndex(homeless) : Aliases.lostWriteIndex(homeless);
         }
         return all;
+    }
+
+    /** Whether this call has logged none of the writes, and never will. */
+    public boolean isUntouched() {
+        return inDoubt.isEmpty() && Arrays.stream(acks).allMatch(Objects::isNull);
     }
 }

@@ -274,6 +274,11 @@ final class Delivery {
                 indexes[place] = write.index();
             }
         }
+        try {
+            Submission.checkSizes(parts);
+        } catch (Failure tooLarge) {
+            throw producer.equals(request.producer()) ? tooLarge : Submission.restTooLarge(tooLarge);
+        }
         return parts.isEmpty() ? Done.now() : new Sending(producer, parts).done;
     }
 
@@ -286,6 +291,7 @@ final class Delivery {
         private final List<PendingEntry> entries = new ArrayList<>();
         private final Loop.Timer timer;
         private int unlogged;
+        private @Nullable Failure refusal;
 
         Sending(ProducerId producer, List<Part> parts) {
             this.parts = parts;
@@ -310,7 +316,24 @@ final class Delivery {
 
         @Override
         public void logged(long call) {
-            if (--unlogged == 0) {
+            settleOne();
+        }
+
+        /** The other shards are heard out, since the caller must learn whether one of them has logged its part. */
+        @Override
+        public void refused(PendingEntry entry, Failure cause) {
+            entry.settled = true;
+            refusal = cause;
+            settleOne();
+        }
+
+        private void settleOne() {
+            if (--unlogged > 0) {
+                return;
+            }
+            if (refusal != null) {
+                flow.fail(refusal);
+            } else {
                 timer.cancel();
                 done.complete(Done.DONE);
             }

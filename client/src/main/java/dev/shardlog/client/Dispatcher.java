@@ -96,6 +96,11 @@ final class Dispatcher implements Flow.Listener {
     }
 
     @Override
+    public void refused(PendingEntry entry, Failure cause) {
+        flow.fail(cause);
+    }
+
+    @Override
     public void stale() {
         advance();
     }
@@ -159,7 +164,18 @@ final class Dispatcher implements Flow.Listener {
             }
         }
         held.remove(submission.number);
-        dispatch(submission.split(writes, router.routes().shards()));
+        List<Part> parts = submission.split(writes, router.routes().shards());
+        try {
+            Submission.checkSizes(parts);
+        } catch (Failure tooLarge) {
+            Failure cause = submission.hasAcks() ? Submission.restTooLarge(tooLarge) : tooLarge;
+            submission.result.completeExceptionally(cause);
+            if (submission.hasAcks()) {
+                flow.fail(cause);
+            }
+            return;
+        }
+        dispatch(parts);
     }
 
     /** Returns false while some lane may still log an entry by the old aliases. */

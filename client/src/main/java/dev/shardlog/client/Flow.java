@@ -16,6 +16,9 @@ final class Flow {
         /** An entry is in the log, with writes of this call and of no later one. */
         void logged(long call);
 
+        /** A shard will never take this entry, however often it is sent. */
+        void refused(PendingEntry entry, Failure cause);
+
         /** A writer has later aliases than {@link Flow#aliases}. By now the router has them too, if it could get them. */
         void stale();
 

@@ -70,6 +70,7 @@ public final class Producer implements AutoCloseable {
         Aliases resolvedBy = whole ? aliases : null;
         Submission submission = new Submission(writes, listener);
         List<Submission.Part> parts = submission.split(resolved, router.shards());
+        Submission.checkSizes(parts);
         long bytes = reserve(parts);
         // The caller's copy completes after the buffer is freed, and cancelling it cannot free the buffer early.
         CompletableFuture<List<Ack>> result = new CompletableFuture<>();

@@ -231,7 +231,9 @@ final class ShardQueue {
     private void retry(PendingEntry shipment, Failure cause) {
         shipment.setback = cause;
         ProducerOptions options = flow.options;
-        if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
+        if (cause.kind() == Failure.Kind.INVALID) {
+            flow.listener.refused(shipment, cause);
+        } else if (!cause.isTransient() || (!flow.waitsForRoom && cause.kind() == Failure.Kind.OVERLOADED)) {
             flow.fail(cause);
         } else if (loop.hasElapsed(shipment.queuedNs, options.patience())) {
             flow.fail(Failure.unknown("gave up after " + options.patience().toSeconds() + " s: " + cause.getMessage()));

@@ -1,5 +1,6 @@
 package dev.shardlog.client;
 
+import dev.shardlog.protocol.WriteRules;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.protocol.Ack;
@@ -127,6 +128,17 @@ final class Submission {
             }
         }
         return parts;
+    }
+
+    /** Throws {@code TOO_LARGE} if a writer would refuse one of the parts. Call before any is sent. */
+    static void checkSizes(List<Part> parts) {
+        parts.forEach(part -> WriteRules.checkEntry(part.count, part.bytes));
+    }
+
+    /** For a call that is logged in part, and so cannot be refused as too large. */
+    static Failure restTooLarge(Failure cause) {
+        return Failure.conflict("some of the writes went to an index that has been deleted since, and the others do not"
+                + " fit under the new one's name: " + cause.getMessage());
     }
 
     int size() {

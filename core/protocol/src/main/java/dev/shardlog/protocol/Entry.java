@@ -130,8 +130,8 @@ public final class Entry {
         return Bytes.crc32c(array, at + HEADER_BYTES, size() - HEADER_BYTES);
     }
 
-    static int maxSizeOf(Write write) {
-        return sizeOf(write.index().length(), write.id().length(), write);
+    static int sizeOf(Write write) {
+        return sizeOf(write.index().getBytes(UTF_8).length, write.id().getBytes(UTF_8).length, write);
     }
 
     private static int sizeOf(int indexBytes, int idBytes, Write write) {
@@ -153,8 +153,9 @@ public final class Entry {
         return entries;
     }
 
-    /** Refuses an entry from a client unless readers will be able to decode it. */
+    /** Refuses an entry from a client unless readers will be able to decode it, and to apply it in this shard. */
     public void verify(int shards) {
+        WriteRules.checkEntry(count(), size());
         int limit = at + size();
         int next = at + HEADER_BYTES;
         int found = 0;
@@ -164,13 +165,13 @@ public final class Entry {
             if (length > limit - next) {
                 break;
             }
+            verifyWriteAt(next, shards);
             next += (int) length;
             found++;
         }
         boolean sound = next == limit
                 && found > 0
                 && found == count()
-                && size() <= Limits.REQUEST_BYTES + Limits.REQUEST_BYTES / 2
                 && shard() >= 0
                 && shard() < shards
                 && sequence() > 0
@@ -179,6 +180,20 @@ public final class Entry {
                 && checksum() == checksumOfWrites();
         if (!sound) {
             throw Failure.invalid("a malformed entry");
+        }
+    }
+
+    /** The names are hashed as readers decode them, so bytes that are no UTF-8 cannot give a document two shards. */
+    private void verifyWriteAt(int start, int shards) {
+        int indexBytes = Byte.toUnsignedInt(array[start + 1]);
+        int idBytes = charAt(start + 2);
+        WriteRules.checkIdSize(idBytes);
+        String index = new String(array, start + WRITE_HEADER_BYTES, indexBytes, UTF_8);
+        String id = new String(array, start + WRITE_HEADER_BYTES + indexBytes, idBytes, UTF_8);
+        WriteRules.checkDocumentSize(id, Bytes.getInt(array, start + 4));
+        int home = Write.shardOf(index, id, shards);
+        if (home != shard()) {
+            throw Failure.invalid("document '" + id + "' belongs to shard " + home + ", not " + shard());
         }
     }
 

@@ -11,6 +11,9 @@ public final class Limits {
     public static final int REQUEST_BYTES = 16 << 20;
     public static final int REQUEST_WRITES = 100_000;
 
+    /** One shard's part of a request. It may outgrow the request when an alias stands for a longer name. */
+    public static final int ENTRY_BYTES = 24 << 20;
+
     /** How many entries one producer may have unanswered in one shard. */
     public static final int PIPELINE_DEPTH = 1024;
 

@@ -51,9 +51,20 @@ public final class WriteRules {
     }
 
     public static void checkSize(List<Write> writes) {
-        long bytes = writes.stream().mapToLong(Entry::maxSizeOf).sum();
+        long bytes = writes.stream().mapToLong(Entry::sizeOf).sum();
         if (bytes > Limits.REQUEST_BYTES) {
             throw tooLarge("a request", bytes, Limits.REQUEST_BYTES, "bytes");
+        }
+    }
+
+    /** Checks one shard's part of a request, with its aliases resolved. */
+    public static void checkEntry(int writes, int bytes) {
+        if (writes > Limits.REQUEST_WRITES) {
+            throw tooLarge("a request", writes, Limits.REQUEST_WRITES, "writes");
+        }
+        if (bytes > Limits.ENTRY_BYTES) {
+            throw tooLarge(
+                    "one shard's part of a request, with its indexes' own names,", bytes, Limits.ENTRY_BYTES, "bytes");
         }
     }
 
@@ -71,11 +82,21 @@ public final class WriteRules {
 
     public static void checkId(String id) {
         byte[] bytes = id.getBytes(UTF_8);
-        if (bytes.length == 0 || bytes.length > Limits.ID_BYTES) {
-            throw Failure.invalid("an id must have 1 to " + Limits.ID_BYTES + " bytes, not " + bytes.length);
-        }
+        checkIdSize(bytes.length);
         if (!new String(bytes, UTF_8).equals(id)) {
             throw Failure.invalid("an id must be valid Unicode");
+        }
+    }
+
+    static void checkIdSize(int bytes) {
+        if (bytes == 0 || bytes > Limits.ID_BYTES) {
+            throw Failure.invalid("an id must have 1 to " + Limits.ID_BYTES + " bytes, not " + bytes);
+        }
+    }
+
+    static void checkDocumentSize(String id, int bytes) {
+        if (bytes > Limits.DOCUMENT_BYTES) {
+            throw tooLarge("document '" + id + "'", bytes, Limits.DOCUMENT_BYTES, "bytes");
         }
     }
 
@@ -87,9 +108,7 @@ public final class WriteRules {
             }
             return;
         }
-        if (doc.length > Limits.DOCUMENT_BYTES) {
-            throw tooLarge("document '" + write.id() + "'", doc.length, Limits.DOCUMENT_BYTES, "bytes");
-        }
+        checkDocumentSize(write.id(), doc.length);
         try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), doc)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw invalid(write, "doc must be a JSON object");

@@ -1,5 +1,6 @@
 package dev.shardlog.protocol;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,7 +25,7 @@ class EntryTest {
         List<Write> writes = docs.stream()
                 .map(doc -> new Write(Op.SET, "catalog", id, doc, new byte[] {7}))
                 .toList();
-        Entry entry = Entry.of(3, writes);
+        Entry entry = Entry.of(writes.getFirst().shard(4), writes);
         entry.number(new ProducerId(-1, 2), 1L << 40, 9);
         byte[] bytes = bytesOf(entry);
         Entry decoded = Entry.split(bytes, 0, bytes.length).getFirst();
@@ -74,6 +75,29 @@ class EntryTest {
             verified.forEach(found -> assertThat(found.writes()).hasSize(found.count()));
         }
         assertThat(refused).isBetween(10_000, 90_000);
+    }
+
+    @Test
+    void anEntryThatNoClientWouldMakeIsRefusedByName() {
+        Write plain = Write.upsert("a", "b", "{}");
+        int home = plain.shard(2);
+        assertRefused(1 - home, 2, List.of(plain), "belongs to shard " + home);
+        assertRefused(0, 1, List.of(plain, Write.delete("a", "")), "1 to 512 bytes, not 0");
+        assertRefused(0, 1, List.of(Write.delete("a", "x".repeat(513))), "1 to 512 bytes, not 513");
+        assertRefused(0, 1, List.of(Write.of(Op.UPSERT, "a", "b", new byte[(1 << 20) + 1])), "limit is 1048576");
+        assertRefused(0, 1, Collections.nCopies(100_001, plain), "100001 writes");
+    }
+
+    private static void assertRefused(int shard, int shards, List<Write> writes, String cause) {
+        Entry entry = Entry.of(shard, writes);
+        entry.number(new ProducerId(1, 2), 1, 0);
+        assertThatThrownBy(() -> entry.verify(shards)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aRequestIsMeasuredInBytesAndNotInLetters() {
+        assertThatThrownBy(() -> WriteRules.check(Collections.nCopies(100_000, Write.delete("a", "あ".repeat(90)))))
+                .hasMessageContaining("a request has 28100000 bytes");
     }
 
     @Test

@@ -55,7 +55,6 @@ final class Intake {
         if (entries.isEmpty()) {
             throw Failure.invalid("an append with no entries");
         }
-        entries.forEach(entry -> entry.verify(shardCount));
         if (heldBytesAtMost >= limitBytes / 2) {
             heldBytesAtMost = heldBytes();
         }
@@ -64,6 +63,12 @@ final class Intake {
         boolean stale = fence.isStale(append);
         for (int place = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
+            try {
+                entry.verify(shardCount);
+            } catch (Failure flaw) {
+                reply.reject(place, flaw);
+                continue;
+            }
             OwnedShard shard = shards.get(entry.shard());
             if (shard == null) {
                 reply.refuse(place, Verdict.MOVED);

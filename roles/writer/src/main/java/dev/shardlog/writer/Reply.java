@@ -1,5 +1,7 @@
 package dev.shardlog.writer;
 
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.log.Waiter;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
@@ -23,6 +25,8 @@ final class Reply implements Waiter {
 
     private long[] unsent;
     private int unsentCount;
+    private boolean hasNews;
+    private @Nullable Failure flaw;
 
     /** {@code onNews} should arrange a call of {@link #send}. */
     Reply(int entries, long arrivedNs, Consumer<Append.Answers> earlyParts, Consumer<Reply> onNews) {
@@ -51,9 +55,21 @@ final class Reply implements Waiter {
         if (open.get(entry)) {
             open.clear(entry);
             Append.Answers.put(unsent, unsentCount++, entry, verdict, position, timestamp);
-            if (unsentCount == 1) {
-                onNews.accept(this);
-            }
+            announce();
+        }
+    }
+
+    /** Leaves an unsound entry unanswered. The call fails with its flaw once the others have had their answers. */
+    void reject(int entry, Failure cause) {
+        open.clear(entry);
+        flaw = cause;
+        announce();
+    }
+
+    private void announce() {
+        if (!hasNews) {
+            hasNews = true;
+            onNews.accept(this);
         }
     }
 
@@ -78,11 +94,17 @@ final class Reply implements Waiter {
             }
         }
         unsentCount = 0;
-        if (isFinished()) {
+        hasNews = false;
+        if (isFinished() && flaw == null) {
             unsent = new long[0];
             last.complete(answers);
-        } else {
+            return;
+        }
+        if (answers.count() > 0) {
             earlyParts.accept(answers);
+        }
+        if (isFinished() && flaw != null) {
+            last.completeExceptionally(flaw);
         }
     }
 }

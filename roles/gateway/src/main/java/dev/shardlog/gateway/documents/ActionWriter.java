@@ -187,6 +187,10 @@ final class ActionWriter {
                                 new Numbered(producer, sequence, toWrites(items, seed), deadlineOf(request), sender)))
                 .thenCompose(Function.identity())
                 .thenApply(appended -> {
+                    Failure failure = appended.failure();
+                    if (failure != null && failure.kind() == Failure.Kind.TOO_LARGE && appended.isUntouched()) {
+                        throw failure;
+                    }
                     for (int place = 0; place < items.size(); place++) {
                         Item item = items.get(place);
                         item.ack = appended.acks()[place];
@@ -195,7 +199,6 @@ final class ActionWriter {
                             item.failure = whyUnacknowledged(request, appended, place);
                         }
                     }
-                    Failure failure = appended.failure();
                     return failure != null && failure.kind() == Failure.Kind.GONE;
                 });
     }
