@@ -1,14 +1,14 @@
 package dev.shardlog.client;
 
-import java.util.Objects;
-import java.util.Arrays;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.shardlog.client;
 
-import dev.shardlog.protocol.WriteRules;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;

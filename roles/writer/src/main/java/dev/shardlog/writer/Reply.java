@@ -1,15 +1,15 @@
 package dev.shardlog.writer;
 
-import org.jspecify.annotations.Nullable;
-import dev.shardlog.runtime.Failure;
 import dev.shardlog.log.Waiter;
 import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
+import dev.shardlog.runtime.Failure;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the answers to one append. They leave as they are known, so a slow shard does not hold up the others. */
 final class Reply implements Waiter {

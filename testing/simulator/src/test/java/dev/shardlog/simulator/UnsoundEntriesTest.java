@@ -84,9 +84,8 @@ class UnsoundEntriesTest {
         message.get(entries);
         List<Append.Answers> parts = new ArrayList<>();
 
-        var call = scene.app
-                .network()
-                .call(World.addressOf(scene.owner(0)), new Append(entries, 0), PATIENCE, parts::add);
+        var call =
+                scene.app.network().call(World.addressOf(scene.owner(0)), new Append(entries, 0), PATIENCE, parts::add);
 
         assertThatThrownBy(() -> scene.world.await(call)).hasMessageContaining("belongs to shard 1, not 0");
         scene.runMillis(100);
