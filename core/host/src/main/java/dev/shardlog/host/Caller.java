@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Caller extends Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
     private static final int CLIENT_FRAME_BYTES = 32 << 20;
+    private static final int CLIENT_KEPT_BYTES = 64 << 10;
 
     /** What answers one type of request. */
     record Service<Q, R>(Class<Q> type, Network.Handler<Q, R> handler) {}
@@ -39,6 +40,7 @@ final class Caller extends Connection {
     private final Challenge challenge;
     private final Map<String, Service<?, ?>> services;
     private final Backlog.Share backlog;
+    private final Seats.Seat seat;
     private final Queue<ByteBuf> unsent = new ArrayDeque<>();
     private Standing standing = Standing.STRANGER;
 
@@ -47,19 +49,26 @@ final class Caller extends Connection {
             Handshake handshake,
             ClientConnections clients,
             Map<String, Service<?, ?>> services,
-            Backlog backlog) {
+            Backlog backlog,
+            Seats.Seat seat) {
         super(loop);
         this.loop = loop;
         this.handshake = handshake;
         this.clients = clients;
         this.challenge = handshake.challenge();
         this.services = services;
+        this.seat = seat;
         this.backlog = backlog.share(() -> close(Failure.unknown("its answers are not being read")));
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
         send(Frames.encode(Frames.HANDSHAKE, 0, challenge));
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        seat.update(standing == Standing.STRANGER ? Seats.Use.STRANGER : Seats.Use.IDLE, inboxBytes());
     }
 
     @Override
@@ -98,7 +107,7 @@ final class Caller extends Connection {
 
     private void admit(Response response) {
         try {
-            Handshake.checkProtocol(response.protocol());
+            Handshake.checkProtocol(response.protocol(), response.node());
             if (response.node() && Tls.isAnonymous(channel())) {
                 throw new Failure(Failure.Kind.DENIED, "a node needs a certificate from the cluster's authority");
             }
@@ -110,7 +119,12 @@ final class Caller extends Connection {
             throw denied;
         }
         standing = response.node() ? Standing.NODE : Standing.CLIENT;
-        trust(response.node() ? Frames.MAX_BYTES : CLIENT_FRAME_BYTES);
+        if (response.node()) {
+            seat.leave();
+            trust();
+        } else {
+            trust(CLIENT_FRAME_BYTES, CLIENT_KEPT_BYTES);
+        }
     }
 
     private <Q, R> void serve(Service<Q, R> service, Frame frame) {

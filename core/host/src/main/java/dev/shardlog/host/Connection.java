@@ -25,6 +25,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private @Nullable Channel channel;
     private Loop.Timer handshakeTimer = () -> {};
     private int frameLimit = HANDSHAKE_FRAME_BYTES;
+    private int keptInboxBytes = HANDSHAKE_FRAME_BYTES;
     private boolean flushDue;
     private boolean closed;
 
@@ -52,10 +53,20 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         return Objects.requireNonNull(channel);
     }
 
-    /** Ends the handshake, and allows frames of real size. */
-    final void trust(int maxFrameBytes) {
+    /** Ends the handshake with a node, and allows frames of real size. */
+    final void trust() {
+        trust(Frames.MAX_BYTES, KEPT_INBOX_BYTES);
+    }
+
+    /** @param keptBytes the most that the inbox holds between frames */
+    final void trust(int maxFrameBytes, int keptBytes) {
         handshakeTimer.cancel();
         frameLimit = maxFrameBytes;
+        keptInboxBytes = keptBytes;
+    }
+
+    final int inboxBytes() {
+        return inbox.length;
     }
 
     final void send(ByteBuf frame) {
@@ -147,7 +158,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         int count = Math.min(input.readableBytes(), wanted - filled);
         if (filled + count > inbox.length) {
             // Memory follows the bytes that have arrived, not the length that the frame claims.
-            inbox = Arrays.copyOf(inbox, Math.max(filled + count, Math.min(2 * inbox.length, frameLimit)));
+            inbox = Arrays.copyOf(
+                    inbox, Math.max(filled + count, Math.min(2 * inbox.length, Math.max(wanted, keptInboxBytes))));
         }
         input.readBytes(inbox, filled, count);
         filled += count;
@@ -162,8 +174,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         } else {
             received(new Frame(inbox, wanted));
             wanted = Integer.BYTES;
-            if (inbox.length > KEPT_INBOX_BYTES) {
-                inbox = new byte[KEPT_INBOX_BYTES];
+            if (inbox.length > keptInboxBytes) {
+                inbox = new byte[keptInboxBytes];
             }
         }
         filled = 0;

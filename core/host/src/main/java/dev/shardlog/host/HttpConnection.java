@@ -62,11 +62,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer.Limits limits;
     private final HttpMemory requests;
     private final HttpMemory reads;
+    private final Seats.Seat seat;
+    private final RequestDecoder decoder;
     private final HttpServer.Handler handler;
 
     /** What was decoded behind the request being answered. The socket is not read while there is any. */
     private final Queue<HttpObject> waiting = new ArrayDeque<>();
 
+    private long waitingBytes;
+
+    /** What the present request's head takes, and then its answer if that is small. */
+    private long exchangeBytes;
+
+    private boolean passedScreen;
     private State state = State.READING;
     private boolean draining;
     private boolean inputEnded;
@@ -83,11 +91,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             HttpServer.Limits limits,
             HttpMemory requests,
             HttpMemory reads,
+            Seats.Seat seat,
+            RequestDecoder decoder,
             HttpServer.Handler handler) {
         this.loop = loop;
         this.limits = limits;
         this.requests = requests;
         this.reads = reads;
+        this.seat = seat;
+        this.decoder = decoder;
         this.share = requests.hold(0);
         this.handler = handler;
     }
@@ -101,7 +113,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         waiting.add((HttpObject) message);
+        waitingBytes += RequestDecoder.bytesOf((HttpObject) message);
         drain(context.channel());
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        updateSeat();
+    }
+
+    /** A body that waits is a slice of what was read, and keeps all of that. */
+    private void updateSeat() {
+        seat.update(
+                !passedScreen ? Seats.Use.STRANGER : state == State.HANDLING ? Seats.Use.BUSY : Seats.Use.IDLE,
+                decoder.heldBytes() + exchangeBytes + (waiting.isEmpty() ? 0 : waitingBytes + Sockets.READ_BYTES));
     }
 
     @Override
@@ -141,8 +166,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             while (!waiting.isEmpty() && (state == State.READING || state == State.CLOSED)) {
                 HttpObject message = waiting.remove();
+                waitingBytes -= RequestDecoder.bytesOf(message);
                 try {
-                    if (state == State.READING) {
+                    if (state == State.READING && channel.isActive()) {
                         take(channel, message);
                     }
                 } finally {
@@ -173,6 +199,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void begin(Channel channel, HttpRequest request) {
         Reply refusal = handler.screen(request);
         if (refusal == null) {
+            passedScreen = true;
             refusal = refusalFor(HttpUtil.getContentLength(request, 0L));
         }
         boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
@@ -182,6 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         head = request;
+        exchangeBytes = RequestDecoder.bytesOf(request);
         if (expectsContinue) {
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
@@ -261,9 +289,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         body = EMPTY;
         bodyLength = 0;
         state = State.REPLYING;
+        exchangeBytes = Math.min(response.content().readableBytes(), SMALL_ANSWER_BYTES);
         response.headers().set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
         channel.writeAndFlush(response).addListener(sent -> {
             share.release();
+            exchangeBytes = 0;
             if (sent.isSuccess() && keepAlive) {
                 state = State.READING;
             } else {
@@ -271,7 +301,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.close();
             }
             drain(channel);
+            updateSeat();
         });
+        updateSeat();
     }
 
     private static FullHttpResponse response(Reply reply, boolean withBody) {

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
@@ -21,6 +20,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int HEADER_BYTES = 16 << 10;
     private static final int CHUNK_BYTES = 256 << 10;
     private static final int IDLE_SECONDS = 120;
+    private static final double PART_OF_FILES = 0.5;
 
     /**
      * A whole request.
@@ -82,21 +82,24 @@ public final class HttpServer implements AutoCloseable {
      * {@link Failure} that names the port if that is taken.
      */
     public HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Handler handler) {
+        this(loop, address, tls, limits, Seats.within(PART_OF_FILES), handler);
+    }
+
+    HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Seats seats, Handler handler) {
         HttpDecoderConfig decoding = new HttpDecoderConfig()
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
                 .setMaxChunkSize(CHUNK_BYTES);
         HttpMemory requests = new HttpMemory(loop, limits.heldBytes());
         HttpMemory reads = new HttpMemory(loop, limits.heldBytes());
-        this.listener = Sockets.listen(
-                loop,
-                address,
-                tls::acceptHttp,
-                () -> List.of(
-                        new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
-                        new HttpRequestDecoder(decoding),
-                        new HttpResponseEncoder(),
-                        new HttpConnection(loop, limits, requests, reads, handler)));
+        this.listener = Sockets.listen(loop, address, tls::acceptHttp, channel -> {
+            RequestDecoder decoder = new RequestDecoder(decoding);
+            return List.of(
+                    new IdleStateHandler(0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
+                    decoder,
+                    new HttpResponseEncoder(),
+                    new HttpConnection(loop, limits, requests, reads, seats.take(channel), decoder, handler));
+        });
     }
 
     public int port() {

@@ -199,7 +199,7 @@ final class Peer {
                 send(Frames.encode(Frames.HANDSHAKE, 0, response));
             } else {
                 dialer.handshake().verify(challenge, response, frame.step(Welcome.class));
-                trust(Frames.MAX_BYTES);
+                trust();
                 welcomed = true;
                 warned = false;
                 redialGapNs = FIRST_REDIAL_NS;

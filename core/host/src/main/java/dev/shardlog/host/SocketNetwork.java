@@ -19,6 +19,8 @@ import java.util.function.Consumer;
  * with the loop.
  */
 public final class SocketNetwork implements Network {
+    private static final double PART_OF_FILES = 0.125;
+
     private final EventLoop loop;
     private final Peer.Dialer dialer;
     private final ClientConnections clients;
@@ -43,12 +45,17 @@ public final class SocketNetwork implements Network {
      * it is not for the loop's thread. Throws a {@link Failure} that names the port if that is taken.
      */
     public Address listen(Address address) {
+        return listen(address, Seats.within(PART_OF_FILES));
+    }
+
+    Address listen(Address address, Seats seats) {
         Invariants.require(dialer.asNode(), "only nodes listen");
         int port = Sockets.port(Sockets.listen(
                 loop,
                 address,
                 dialer.tls()::acceptBinary,
-                () -> List.of(new Caller(loop, dialer.handshake(), clients, services, dialer.backlog()))));
+                channel -> List.of(new Caller(
+                        loop, dialer.handshake(), clients, services, dialer.backlog(), seats.take(channel)))));
         return new Address(address.host(), port);
     }
 

@@ -25,6 +25,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Opens every socket, so that all have the same transport and options. */
@@ -40,6 +41,9 @@ final class Sockets {
             PooledByteBufAllocator.defaultNormalCacheSize(),
             false);
 
+    /** The most that one read from a socket brings. */
+    static final int READ_BYTES = 256 << 10;
+
     private static final boolean EPOLL = Epoll.isAvailable();
 
     private Sockets() {}
@@ -53,7 +57,7 @@ final class Sockets {
             EventLoop loop,
             Address address,
             Supplier<List<ChannelHandler>> tls,
-            Supplier<List<ChannelHandler>> handlers) {
+            Function<Channel, List<ChannelHandler>> handlers) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop.netty())
                 .channelFactory(() -> EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel())
@@ -75,7 +79,7 @@ final class Sockets {
                 .channelFactory(() -> EPOLL ? new EpollSocketChannel() : new NioSocketChannel())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int)
                         loop.timings().dial().toMillis())
-                .handler(pipeline(tls, () -> List.of(new SelfConnectionGuard(), handler)));
+                .handler(pipeline(tls, channel -> List.of(new SelfConnectionGuard(), handler)));
         if (EPOLL) {
             // TCP backs off for minutes when packets vanish. A new connection notices a healed network within one dial.
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, (int)
@@ -99,7 +103,7 @@ final class Sockets {
 
     /** Every connection's pipeline is built here. */
     private static ChannelInitializer<Channel> pipeline(
-            Supplier<List<ChannelHandler>> tls, Supplier<List<ChannelHandler>> handlers) {
+            Supplier<List<ChannelHandler>> tls, Function<Channel, List<ChannelHandler>> handlers) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -109,10 +113,10 @@ final class Sockets {
                 config.setAllocator(BUFFERS);
                 // At most 1 MiB a turn from one connection, so that a bulk stream does not hold up the others.
                 config.setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, 256 << 10).maxMessagesPerRead(4));
+                        new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, READ_BYTES).maxMessagesPerRead(4));
                 config.setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 2 << 20));
                 tls.get().forEach(channel.pipeline()::addLast);
-                handlers.get().forEach(channel.pipeline()::addLast);
+                handlers.apply(channel).forEach(channel.pipeline()::addLast);
             }
         };
     }

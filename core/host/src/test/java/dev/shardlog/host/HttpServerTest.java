@@ -105,6 +105,57 @@ class HttpServerTest implements HttpServer.Handler {
                 .containsExactly("413", tooLarge, "413", tooLarge, "200", "</b:1000>", "200", "</last:0>");
     }
 
+    private Socket connectTo(HttpServer other) throws IOException {
+        return new Socket(InetAddress.getLoopbackAddress(), other.port());
+    }
+
+    private HttpServer serverWith(Seats seats) {
+        return new HttpServer(
+                loop, new Address("127.0.0.1", 0), Tls.OFF, new HttpServer.Limits(BODY_LIMIT, 1500), seats, this);
+    }
+
+    @Test
+    void unfinishedHeadersAreBounded() throws IOException {
+        HttpServer small = serverWith(new Seats(() -> 1000, 2 << 20));
+        byte[] headers = ("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(5000)).getBytes(UTF_8);
+        try (Socket first = connectTo(small);
+                Socket second = connectTo(small)) {
+            assertThat(Closings.oneIsClosedAfter(headers, first, second)).isTrue();
+        }
+    }
+
+    @Test
+    void requestsThatWaitBehindAnAnswerAreBounded() throws IOException {
+        HttpServer small = serverWith(new Seats(() -> 1000, 400 << 10));
+        byte[] requests = (post("/held", 0) + "GET / HTTP/1.1\r\n\r\n".repeat(50)).getBytes(UTF_8);
+        try (Socket first = connectTo(small);
+                Socket second = connectTo(small)) {
+            assertThat(Closings.oneIsClosedAfter(requests, first, second)).isTrue();
+        }
+    }
+
+    @Test
+    void aDeepPipelineWaitsItsTurn() throws IOException {
+        assertThat(answers(send(post("/slow", 0) + post("/a", 0).repeat(500) + LAST)))
+                .hasSize(2 * 502);
+    }
+
+    @Test
+    void strangersMakeRoomAndARequestInProgressKeepsItsConnection() throws IOException {
+        HttpServer small = serverWith(new Seats(() -> 2, Long.MAX_VALUE));
+        Socket busy = connectTo(small);
+        busy.getOutputStream().write((post("/held", 0) + LAST).getBytes(UTF_8));
+        heldCall.join();
+        try (Socket stranger = connectTo(small)) {
+            Socket newcomer = connectTo(small);
+            assertThat(stranger.getInputStream().read()).isEqualTo(-1);
+            newcomer.getOutputStream().write(LAST.getBytes(UTF_8));
+            assertThat(answers(newcomer)).startsWith("200");
+        }
+        heldReply.complete(refusal(200, "released"));
+        assertThat(answers(busy)).startsWith("200", "<released>");
+    }
+
     @Test
     void heldBodiesAreBounded() throws IOException {
         Socket holder = send(post("/held", BODY_LIMIT) + LAST);

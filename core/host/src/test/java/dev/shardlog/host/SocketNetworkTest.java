@@ -15,9 +15,11 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,8 @@ import org.junit.jupiter.api.Timeout;
 class SocketNetworkTest {
     private static final Duration PATIENT = Duration.ofSeconds(50);
     private static final Credentials NODE = Credentials.node("cluster", "secret", "token");
+    private static final Handshake.Response CLIENT_HELLO =
+            new Handshake.Response(1, false, new byte[0], "token".getBytes(UTF_8));
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
 
     @WireName("test.echo")
@@ -231,7 +235,7 @@ class SocketNetworkTest {
     }
 
     @Test
-    void aClientOfTheLastReleaseIsRefusedByName() throws IOException {
+    void aClientThatSendsNoProtocolIsRefusedByName() throws IOException {
         ByteBuf hello = Frames.encode(
                 Frames.HANDSHAKE, 0, Map.of("node", false, "nonce", new byte[0], "proof", "token".getBytes(UTF_8)));
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
@@ -240,6 +244,42 @@ class SocketNetworkTest {
                     .contains("DENIED", "shardlog 0.2.0");
         } finally {
             hello.release();
+        }
+    }
+
+    @Test
+    void aNodeOfAnEarlierProtocolIsRefusedByNameAndItsClientIsNot() throws IOException {
+        try (Socket node = greet(address, new Handshake.Response(1, true, new byte[16], new byte[32]))) {
+            assertThat(new String(node.getInputStream().readAllBytes(), UTF_8)).contains("DENIED", "shardlog 0.3.0");
+        }
+        assertThatThrownBy(() -> new Handshake(NODE).respond(new Handshake.Challenge(1, "cluster", new byte[16])))
+                .hasMessageContaining("shardlog 0.3.0");
+        try (Socket client = greet(address, CLIENT_HELLO)) {
+            DataInputStream in = new DataInputStream(client.getInputStream());
+            in.skipNBytes(in.readInt());
+            byte[] welcome = in.readNBytes(in.readInt());
+            assertThat(new Frames.Frame(welcome, welcome.length).kind()).isEqualTo(Frames.HANDSHAKE);
+        }
+    }
+
+    private static Socket greet(Address to, Handshake.Response response) throws IOException {
+        ByteBuf hello = Frames.encode(Frames.HANDSHAKE, 0, response);
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), to.port());
+        socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+        hello.release();
+        return socket;
+    }
+
+    @Test
+    void halfSentFramesAreBoundedAndCrowdOutNoNode() throws IOException {
+        int frameBytes = 1 << 20;
+        Address small = server.network.listen(ANY_PORT, new Seats(() -> 1000, 3 * frameBytes / 2));
+        byte[] half = ByteBuffer.allocate(frameBytes).putInt(frameBytes).array();
+        try (Socket first = greet(small, CLIENT_HELLO);
+                Socket second = greet(small, CLIENT_HELLO)) {
+            assertThat(Closings.oneIsClosedAfter(half, first, second)).isTrue();
+            assertThat(caller.call(small, new Echo(new byte[4 * frameBytes])).join())
+                    .hasSize(4 * frameBytes);
         }
     }
 
