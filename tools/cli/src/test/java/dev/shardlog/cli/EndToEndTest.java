@@ -1,5 +1,7 @@
 package dev.shardlog.cli;
 
+import dev.shardlog.runtime.Address;
+import java.net.Socket;
 import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -287,6 +289,36 @@ class EndToEndTest {
             assertLayout(api, 1, 3, acked.size());
         }
         assertThat(succeeds("history")).contains("set the partitions to 3", "set the replicas to auto");
+    }
+
+    @Test
+    void addReturnsOnlyWhenTheClusterKnowsTheNode() throws Exception {
+        succeeds("up --metadata 1 --object-stores 1 --writers 1 --indexers 0 --shards 1 --port " + PORT);
+        LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.UNTIL_DOWN);
+        cluster.kill("metadata-1");
+
+        CompletableFuture<String> added = CompletableFuture.supplyAsync(() -> succeeds("add coordinator"));
+        while (cluster.manifest().nodes().stream().noneMatch(node -> node.name().equals("coordinator-2"))) {
+            Thread.sleep(50);
+        }
+        Address address = cluster.manifest().node("coordinator-2").address();
+        while (!listens(address)) {
+            Thread.sleep(50);
+        }
+        Thread.sleep(1000);
+        assertThat(added).as("the node listens, and cannot have joined").isNotDone();
+
+        cluster.start("metadata-1");
+        added.join();
+        assertThat(succeeds("status")).contains("coordinator-2");
+    }
+
+    private static boolean listens(Address address) {
+        try (Socket _ = new Socket(address.host(), address.port())) {
+            return true;
+        } catch (IOException refused) {
+            return false;
+        }
     }
 
     private static void assertLayout(HttpApi api, int partitions, int replicas, long documents) {

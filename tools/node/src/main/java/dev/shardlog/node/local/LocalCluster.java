@@ -164,7 +164,7 @@ public final class LocalCluster {
         awaitListening(launch(List.of(node)).node(node), System.nanoTime() + START_LIMIT.toNanos());
     }
 
-    /** Adds a node on the next free ports, starts it, and returns its name. */
+    /** Adds a node on the next free ports, starts it, and returns its name once it has joined. */
     public String add(Role role, @Nullable String backend, @Nullable OutsideBucket bucket)
             throws IOException, InterruptedException {
         NodeConfig added;
@@ -203,7 +203,33 @@ public final class LocalCluster {
                     .write(dir);
         }
         start(added.name());
+        awaitMember(added.name());
         return added.name();
+    }
+
+    /** A node listens before it joins. Until then the cluster does not know of it, and is green without it. */
+    private void awaitMember(String name) throws IOException, InterruptedException {
+        ClusterFile manifest = manifest();
+        long deadlineNs = System.nanoTime() + START_LIMIT.toNanos();
+        try (HttpApi api = new HttpApi(manifest.urls(), manifest.token(), manifest.trust())) {
+            while (!knows(api, name)) {
+                requireRunning(manifest.node(name));
+                requireTime(deadlineNs, name + " has started, but has not joined the cluster; see " + log(name));
+                Thread.sleep(POLL.multipliedBy(2));
+            }
+        }
+    }
+
+    private static boolean knows(HttpApi api, String name) {
+        try {
+            return HttpApi.await(api.status()).nodes().stream()
+                    .anyMatch(node -> node.name().equals(name));
+        } catch (Failure failure) {
+            if (!failure.isTransient()) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     /** Stops a node that has left the cluster, and no longer starts it. Its folder stays, and so its name is not used again. */
