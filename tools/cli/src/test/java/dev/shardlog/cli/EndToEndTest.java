@@ -1,7 +1,5 @@
 package dev.shardlog.cli;
 
-import dev.shardlog.runtime.Address;
-import java.net.Socket;
 import static dev.shardlog.client.api.HttpApi.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +17,7 @@ import dev.shardlog.node.local.ClusterFile;
 import dev.shardlog.node.local.LocalCluster;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.testkit.Minio;
 import dev.shardlog.testkit.Ports;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
