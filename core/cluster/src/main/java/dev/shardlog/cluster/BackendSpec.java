@@ -29,6 +29,10 @@ public record BackendSpec(
         return new BackendSpec(name, servedBy, nowExcluded, nowDrain);
     }
 
+    boolean drainsTo(String backend) {
+        return drain != null && drain.to().equals(backend);
+    }
+
     /** How many of its servers a writer must reach to append. */
     public int quorum() {
         return servedBy == Role.BROKER ? 2 : 1;

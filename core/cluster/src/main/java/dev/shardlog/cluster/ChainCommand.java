@@ -4,9 +4,12 @@ import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
+import java.util.Set;
 
 /** A change to shards' chains of segments. */
 public sealed interface ChainCommand extends Command {
@@ -37,21 +40,40 @@ public sealed interface ChainCommand extends Command {
         }
     }
 
-    /** A backend has other holders for an ended segment. */
+    /** A backend has other holders for an ended segment. None is given up in favour of one that has been lost since. */
     @WireName("Relocate")
     record Relocate(SegmentId segment, Placement from, Placement to) implements ChainCommand {
         @Override
         public void applyTo(Draft draft) {
+            if (!to.holders().containsAll(from.holders())
+                    && !draft.replaysOldLog()
+                    && to.holders().stream()
+                            .map(holder -> draft.before.members().get(holder.name()))
+                            .anyMatch(member -> member != null && member.liveness() == Liveness.LOST)) {
+                throw Failure.conflict("a holder that was to stay has been lost");
+            }
             draft.changeChain(segment.shard(), chain -> chain.relocate(segment, from, to));
         }
     }
 
-    /** Drops the segments before each one listed, as far as every consumer registered by now has passed them. */
+    /**
+     * Drops the segments before each one listed, as far as every consumer registered by now has passed them. A shard
+     * with a damaged snapshot keeps them all.
+     *
+     * @param retentionMillis the retention by which they have expired
+     */
     @WireName("Trim")
-    record Trim(List<SegmentId> keep) implements ChainCommand {
+    record Trim(List<SegmentId> keep, long retentionMillis) implements ChainCommand {
         @Override
         public void applyTo(Draft draft) {
-            keep.forEach(id -> draft.changeChain(id.shard(), chain -> chain.trim(id, draft.before.needed(id.shard()))));
+            if (draft.settings.retentionMillis() > retentionMillis && !draft.replaysOldLog()) {
+                throw Failure.conflict("the retention has been raised");
+            }
+            Set<Integer> uncovered = draft.replaysOldLog() ? Set.of() : SnapshotPointers.uncovered(draft.before);
+            keep.stream()
+                    .filter(id -> !uncovered.contains(id.shard()))
+                    .forEach(id ->
+                            draft.changeChain(id.shard(), chain -> chain.trim(id, draft.before.needed(id.shard()))));
         }
     }
 }

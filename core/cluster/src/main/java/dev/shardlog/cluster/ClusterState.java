@@ -125,6 +125,22 @@ public record ClusterState(
                         .anyMatch(segment -> segment.backend().equals(backend));
     }
 
+    /** The backends whose drains copy into this one. */
+    public List<String> drainingInto(String backend) {
+        return backends.values().stream()
+                .filter(spec -> spec.drainsTo(backend))
+                .map(BackendSpec::name)
+                .toList();
+    }
+
+    /** Whether a dismissed server is the last through which the segments of its backend can be read. */
+    public boolean isLastWayToSegments(Member server) {
+        return isInUse(server.backend())
+                && members(server.role()).stream()
+                        .noneMatch(other -> other.backend().equals(server.backend())
+                                && settings.expected().containsKey(other.name()));
+    }
+
     /** The segments, open or ended, that have a server among their holders. */
     public Stream<Segment> segmentsOn(String server) {
         return shards.stream()

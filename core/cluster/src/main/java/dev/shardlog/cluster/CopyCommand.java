@@ -2,9 +2,11 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
+import java.util.List;
 
 /** A step in moving a backend's history to another. */
 public sealed interface CopyCommand extends Command {
@@ -20,8 +22,29 @@ public sealed interface CopyCommand extends Command {
             if (draft.before.isDesired(backend)) {
                 throw Failure.conflict("shards are still ordered to be on '" + backend + "'; switch them first");
             }
+            if (!draft.replaysOldLog()) {
+                requireNothingComing(draft.before);
+            }
             draft.note(0, "ordered " + backend + " drained to " + to);
             draft.backends().put(backend, spec.with(true, new BackendSpec.Drain(to, bytesPerSecond, draft.version())));
+        }
+
+        /** A backend that a drain has emptied is turned off, so nothing may fill it again without a new order. */
+        private void requireNothingComing(ClusterState state) {
+            List<String> sources = state.drainingInto(backend);
+            if (!sources.isEmpty()) {
+                throw Failure.conflict(String.join(", ", sources) + " is being drained into '" + backend
+                        + "'; wait for that drain, or cancel it first");
+            }
+            for (Plan plan : state.plans()) {
+                if (plan.isActive()
+                        && plan.pacing().isGuarded()
+                        && plan.shards(state).stream()
+                                .anyMatch(shard -> backend.equals(plan.origins().get(shard.number())))) {
+                    throw Failure.conflict("the guard of order " + plan.order() + " may still roll shards back to '"
+                            + backend + "'; let that switch finish first");
+                }
+            }
         }
     }
 
@@ -50,13 +73,19 @@ public sealed interface CopyCommand extends Command {
         }
     }
 
-    /** A durable copy replaces its original, unless a later copy has begun. */
+    /** A durable copy replaces its original, unless a later copy has begun, or the drain has ended or turned elsewhere. */
     @WireName("AdoptCopy")
     record AdoptCopy(SegmentId segment, SegmentId copy, Destination at) implements CopyCommand {
         @Override
         public void applyTo(Draft draft) {
             if (Roster.wroteToFormerBroker(draft, at.placement())) {
                 throw Failure.conflict("a broker has left since the copy was begun, or has restarted");
+            }
+            Segment original = draft.before.shard(segment.shard()).chain().find(segment);
+            if (original != null
+                    && !draft.replaysOldLog()
+                    && !draft.before.backend(original.backend()).drainsTo(at.backend())) {
+                throw Failure.conflict("'" + original.backend() + "' is no longer drained to '" + at.backend() + "'");
             }
             draft.changeChain(segment.shard(), chain -> chain.adopt(segment, copy, at));
         }

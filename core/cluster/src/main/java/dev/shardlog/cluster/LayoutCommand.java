@@ -18,7 +18,19 @@ public sealed interface LayoutCommand extends Command {
             if (!layout.next().isEmpty()) {
                 requireWhole(layout.next(), draft.before);
             }
+            layout.partitions().forEach(partition -> requireSnapshotIfReplacing(partition, draft.before));
             CleanupHolds.adopt(draft, layout.successor());
+        }
+
+        /** The reports that the coordinator went by may be older than the news of damage. */
+        private static void requireSnapshotIfReplacing(Partition partition, ClusterState state) {
+            boolean keepsEveryCopy = state.layout().partitions().stream()
+                    .anyMatch(old ->
+                            old.id() == partition.id() && partition.replicas().containsAll(old.replicas()));
+            if (!keepsEveryCopy && SnapshotPointers.isDamaged(state, partition)) {
+                throw Failure.conflict(
+                        "no copy goes while the snapshot of partition " + partition.id() + " is damaged");
+            }
         }
 
         private static void requireWhole(List<Partition> partitions, ClusterState state) {

@@ -60,17 +60,23 @@ public sealed interface MemberCommand extends Command {
         }
     }
 
-    /** The coordinator lets a dismissed broker go, unless some segment names it. */
+    /** The coordinator lets a dismissed broker or object-log service go, unless some segment needs it. */
     @WireName("LetGo")
     record LetGo(String name) implements MemberCommand {
         @Override
         public void applyTo(Draft draft) {
             Member member = draft.before.members().get(name);
-            if (member != null
-                    && draft.before.isLeaving(name)
-                    && draft.before.segmentsOn(name).findAny().isEmpty()) {
+            if (member != null && draft.before.isLeaving(name) && !isNeeded(member, draft.before)) {
                 draft.members().put(name, member.with(member.incarnation(), Liveness.LOST));
             }
+        }
+
+        /** Any service of a backend can read what another has stored. */
+        private boolean isNeeded(Member member, ClusterState state) {
+            return member.role() == Role.OBJECT_LOG
+                    ? state.isLastWayToSegments(member)
+                            || state.segmentsOn(name).anyMatch(segment -> segment.end() == null)
+                    : state.segmentsOn(name).findAny().isPresent();
         }
     }
 

@@ -109,6 +109,11 @@ final class Roster {
                     throw Failure.conflict("backend '" + backend + "' needs " + least
                             + " other running servers; add one, or drain it first");
                 }
+                if (left < least && !state.drainingInto(backend).isEmpty() && !draft.replaysOldLog()) {
+                    throw Failure.conflict("backend '" + backend + "' needs " + least + " other running servers, since "
+                            + String.join(", ", state.drainingInto(backend))
+                            + " is being drained into it; add one, or cancel that drain first");
+                }
             }
             case COORDINATOR, WRITER, INDEXER -> {
                 if (others.isEmpty()) {

@@ -84,7 +84,8 @@ final class ClusterStateTest {
     }
 
     private Command trimAll() {
-        return new ChainCommand.Trim(List.of(requireNonNull(chain().open()).id()));
+        return new ChainCommand.Trim(
+                List.of(requireNonNull(chain().open()).id()), state.settings().retentionMillis());
     }
 
     private void indexersPass(long position) {

@@ -20,7 +20,7 @@ final class Departures {
         return leaving(state)
                 .filter(member -> burden(member, state).isEmpty())
                 .findFirst()
-                .map(member -> member.role() == Role.BROKER
+                .map(member -> member.role() == Role.BROKER || member.role() == Role.OBJECT_LOG
                         ? new MemberCommand.LetGo(member.name())
                         : new MemberCommand.Judge(member.name(), member.incarnation(), Liveness.LOST));
     }
@@ -49,7 +49,11 @@ final class Departures {
                                 .distinct()
                                 .count(),
                         "shards");
-            case OBJECT_LOG -> counted(shards(state, shard -> isOpenOn(shard, name)), "shards");
+            case OBJECT_LOG ->
+                counted(shards(state, shard -> isOpenOn(shard, name)), "shards")
+                        .or(() -> Optional.of("the history on '" + member.backend()
+                                        + "', which needs a drain or another service")
+                                .filter(history -> state.isLastWayToSegments(member)));
             case COORDINATOR ->
                 state.members(Role.COORDINATOR).stream().anyMatch(other -> other.up() && !state.isLeaving(other.name()))
                         ? Optional.empty()

@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.SegmentId;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +30,21 @@ final class Trimmer {
 
     private Map<SegmentId, Long> firstSeenMicros = Map.of();
 
-    /** The clock only sets how eager this is. The state machine checks the consumers again when it applies the trim. */
+    /** The clock only sets how eager this is. The state machine checks the grounds again when it applies the trim. */
     Optional<Command> plan(ClusterState state, long nowMicros) {
         List<Chain> chains = state.shards().stream().map(Shard::chain).toList();
+        Set<Integer> uncovered = SnapshotPointers.uncovered(state);
         List<SegmentId> keep = firstKept(chains, state.settings().expiredMicros(nowMicros), nowMicros).stream()
+                .filter(id -> !uncovered.contains(id.shard()))
                 .filter(id -> {
                     Chain chain = chains.get(id.shard());
                     return chain.trim(id, state.needed(id.shard())).segments().size()
                             < chain.segments().size();
                 })
                 .toList();
-        return keep.isEmpty() ? Optional.empty() : Optional.of(new ChainCommand.Trim(keep));
+        return keep.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new ChainCommand.Trim(keep, state.settings().retentionMillis()));
     }
 
     /** The oldest segment to keep of each chain in which something has expired. */

@@ -69,7 +69,8 @@ class RecordsTest {
             for (String indexer : List.of("indexer-1", "indexer-2")) {
                 cluster.apply(new ConsumerCommand.Pass(indexer, 0, Map.of(0, 8L)));
             }
-            cluster.apply(new ChainCommand.Trim(List.of(new SegmentId(0, 1, 1))));
+            cluster.apply(new ChainCommand.Trim(
+                    List.of(new SegmentId(0, 1, 1)), cluster.state().settings().retentionMillis()));
         });
         served.get("/_log/shards/0/records?from=4").isRefusal(410, "cleaned up");
         assertThat(read("").requiredAt("/records/0/position").longValue()).isEqualTo(5);

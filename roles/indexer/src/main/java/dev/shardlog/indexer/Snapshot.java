@@ -3,6 +3,7 @@ package dev.shardlog.indexer;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * at least as much of every shard.
  *
  * @param manifest the key of its {@link SnapshotManifest} in the bucket
- * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one
+ * @param damaged whether a download, an upload or a scrub found an object lost or wrong, so that the next upload must be a whole one.
+ *     {@link SnapshotPointers} reads it by name
  * @param lineage that of its files; null if an earlier release uploaded it
  * @param documents how many its files hold, for choosing between two lineages
  */
@@ -28,13 +30,13 @@ record Snapshot(
         boolean damaged,
         @Nullable String lineage,
         long documents) {
-    static final String PREFIX = "snapshots/";
+    static final String PREFIX = SnapshotPointers.PREFIX;
 
     private static final Logger LOG = LoggerFactory.getLogger(Snapshot.class);
 
     /** The key in the metadata. With a slash, it is also the prefix of the partition's objects. */
     static String keyOf(Partition partition) {
-        return PREFIX + partition.id();
+        return SnapshotPointers.keyOf(partition);
     }
 
     static @Nullable Snapshot of(ClusterState state, Partition partition) {

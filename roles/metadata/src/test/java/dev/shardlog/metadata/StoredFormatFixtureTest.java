@@ -59,7 +59,7 @@ final class StoredFormatFixtureTest {
             link(SECOND, 3, Segment.open(THIRD, "objects", HERE, FAR + 2)),
             new ChainCommand.Extend(List.of(), List.of(THIRD)),
             new ConsumerCommand.Pass("late", 5, Map.of(0, FAR)),
-            new ChainCommand.Trim(List.of(THIRD)),
+            new ChainCommand.Trim(List.of(THIRD), 0),
             new CopyCommand.StartDrain("west", "east", 100),
             new CopyCommand.BeginCopy(COPY),
             new CopyCommand.AdoptCopy(SECOND, COPY, new Destination("east", HERE)),
