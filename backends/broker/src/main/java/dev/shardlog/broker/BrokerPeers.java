@@ -73,7 +73,7 @@ final class BrokerPeers {
 
     /** Asks what a broker holds of a segment that has ended. An open one would be sealed. */
     CompletableFuture<SealSegment.Holding> holding(String name, SegmentId ended) {
-        return call(name, new SealSegment(ended), loop.timings().brokerCall());
+        return call(name, new SealSegment(name, ended), loop.timings().brokerCall());
     }
 
     <R> CompletableFuture<R> call(String name, Request<R> request, Duration timeout) {

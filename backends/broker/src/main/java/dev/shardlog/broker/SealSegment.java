@@ -6,9 +6,13 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 
-/** Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken. */
+/**
+ * Seals a segment on one broker. It is the only way to ask what a broker holds, so no denial can be overtaken.
+ *
+ * @param broker whose answer is wanted. Another that has come to listen at its address refuses
+ */
 @WireName("broker.seal-segment")
-public record SealSegment(SegmentId segment) implements Request<SealSegment.Holding> {
+public record SealSegment(String broker, SegmentId segment) implements Request<SealSegment.Holding> {
     /**
      * What a broker has of the segment, including every append that it accepted before the seal.
      *

@@ -75,7 +75,7 @@ final class TailRepair {
 
     /** Offers the blocks to each target, and is content with the first. */
     private CompletableFuture<Done> storeElsewhere(Holder source, List<Block> blocks) {
-        RepairBlocks request = new RepairBlocks(Block.join(blocks));
+        byte[] joined = Block.join(blocks);
         List<Holder> targets = targets(source);
         if (targets.isEmpty()) {
             return CompletableFuture.failedFuture(Failure.unknown("segment " + segment + " is only on " + source.name()
@@ -87,8 +87,7 @@ final class TailRepair {
             peers.loop()
                     .when(
                             peers.call(
-                                    target.name(),
-                                    request,
+                                    target.name(), new RepairBlocks(target.name(), joined),
                                     peers.loop().timings().brokerCall()),
                             stored::complete,
                             failure -> {

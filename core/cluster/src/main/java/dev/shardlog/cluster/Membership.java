@@ -28,6 +28,10 @@ public final class Membership implements Presence {
     private volatile Condition condition = Condition.STARTING;
     private boolean listed;
     private boolean joining;
+    private boolean wasReplaced;
+    /** The run that has taken this node's name for the second time. It keeps the name while it is up. */
+    private long namesakeRun;
+    private String refusal = "";
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
     public Membership(Loop loop, MetadataClient metadata, Member node) {
@@ -79,19 +83,38 @@ public final class Membership implements Presence {
         boolean mine = known != null && known.incarnation() == incarnation();
         if (known != null && mine && known.liveness() != Liveness.LOST) {
             listed = true;
+            refusal = "";
         } else if (mine || listed) {
             // An incarnation that was given up on never returns, because others have acted on its end.
             LOG.warn("{} was {}, and joins as a new run", name(), mine ? "declared lost" : "replaced by a namesake");
+            if (!mine && known != null) {
+                namesakeRun = wasReplaced ? known.incarnation() : 0;
+                wasReplaced = true;
+            }
             renew();
         } else if (!joining) {
             joining = true;
-            loop.after(metadata.sync().thenCompose(this::join), this::joinEnded);
+            loop.when(metadata.sync().thenCompose(this::join), joined -> joinEnded(), failure -> {
+                tell(failure);
+                joinEnded();
+            });
         }
     }
 
     private CompletableFuture<ClusterState> join(ClusterState synced) {
         Member known = synced.members().get(name());
+        // The roster cannot tell a namesake that claims this node's address from a restart, so one of the two gives way.
+        if ( known != null && known.up() && known.incarnation() == namesakeRun) {
+            throw Failure.conflict("a namesake is running, and no two nodes may share a name");
+        }
         return metadata.commit(new MemberCommand.Join(self, known == null ? 0 : known.incarnation()));
+    }
+
+    private void tell(Failure failure) {
+        if (!failure.isTransient() && !refusal.equals(failure.getMessage())) {
+            refusal = failure.getMessage();
+            LOG.warn("{} cannot join the cluster, and keeps trying: {}", name(), refusal);
+        }
     }
 
     private void joinEnded() {

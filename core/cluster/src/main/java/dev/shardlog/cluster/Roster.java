@@ -18,8 +18,11 @@ final class Roster {
         if (state.hasLeft(member.name())) {
             throw Failure.conflict(member.name() + " was removed from the cluster; a new node needs a new name");
         }
-        if (!state.members().containsKey(member.name())
-                && !draft.settings.expected().containsKey(member.name())) {
+        if (!draft.replaysOldLog()) {
+            requireSameNode(state, member);
+            requireNoRival(state, member);
+        }
+        if (!state.members().containsKey(member.name()) && !draft.settings.expected().containsKey(member.name())) {
             if (member.role() == Role.INDEXER
                     && draft.settings.expected(Role.INDEXER).isEmpty()) {
                 throw Failure.conflict("a cluster that was created without indexers stays a plain log");
@@ -37,6 +40,29 @@ final class Roster {
                         + spec.servedBy().label());
             }
             draft.backends().put(spec.name(), spec);
+        }
+    }
+
+    /** Segments and partitions name their holders, and only a node of the same role and backend takes those duties up. */
+    private static void requireSameNode(ClusterState state, Member member) {
+        Member known = state.members().get(member.name());
+        Role role = known == null ? state.settings().expected().get(member.name()) : known.role();
+        if (role != null && role != member.role()) {
+            throw Failure.conflict(member.name() + " has the role " + role.label() + "; another role needs a new name");
+        }
+        if (known != null && !known.backend().equals(member.backend())) {
+            throw Failure.conflict(member.name() + " belongs to backend '" + known.backend()
+                    + "'; a server of another backend needs a new name");
+        }
+    }
+
+    /** A name or an address changes hands only once its last user is down. */
+    private static void requireNoRival(ClusterState state, Member member) {
+        for (Member other : state.members().values()) {
+            if (other.up() && other.name().equals(member.name()) != other.address().equals(member.address())) {
+                throw Failure.conflict(other.name() + " is running at " + other.address()
+                        + ", and no two nodes may share a name or an address");
+            }
         }
     }
 

@@ -55,7 +55,7 @@ final class Gate {
 
     /** Asks a member, gated or running, how far it has come. */
     @WireName("metadata.survey-member")
-    record SurveyMember(List<Address> members) implements Request<Standing> {}
+    record SurveyMember(Address to, List<Address> members) implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
     @WireName("metadata.hand-over")
@@ -163,7 +163,7 @@ final class Gate {
                 loop.when(
                         network.call(
                                 member,
-                                new SurveyMember(members),
+                                new SurveyMember(member, members),
                                 loop.timings().dial()),
                         standing -> {
                             asked.remove(member);

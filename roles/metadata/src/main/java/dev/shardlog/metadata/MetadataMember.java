@@ -209,7 +209,8 @@ public final class MetadataMember {
 
     private void serveMembers() {
         network.serve(SurveyMember.class, survey -> {
-            if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
+            RaftTransport.requireAddressee(self, survey.to());
+if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
                 throw Failure.invalid("it lists other members: " + members);
             }
             if (gate != null) {

@@ -37,7 +37,7 @@ final class RaftTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
 
     @WireName("metadata.raft-call")
-    record RaftCall(Address from, PeerMessage message) implements Request<RaftAnswer> {}
+    record RaftCall(Address from, Address to, PeerMessage message) implements Request<RaftAnswer> {}
 
     /** {@code flushNs} is how long the sender's disk usually takes. */
     record RaftAnswer(@Nullable PeerMessage reply, long flushNs) {}
@@ -82,6 +82,7 @@ final class RaftTransport implements Transport {
     void deliverTo(Consumer<RaftMessage> started) {
         node = started;
         network.serve(RaftCall.class, call -> {
+            requireAddressee(self, call.to());
             // One that was taken off the list may still lead in its own eyes, and must get no help to commit.
             if (!members.contains(call.from())) {
                 throw Failure.invalid(call.from() + " is not among the members " + members);
@@ -90,6 +91,13 @@ final class RaftTransport implements Transport {
                     ? fetch(call.from(), offer.first()).thenApply(ledger -> deliver(call, ledger))
                     : completedFuture(deliver(call, null));
         });
+    }
+
+    /** Two addresses on the list may lead to one member, whose word must count once. */
+    static void requireAddressee(Address self, Address wanted) {
+        if (!wanted.equals(self)) {
+            throw Failure.invalid("the member " + self + " answers there");
+        }
     }
 
     /** Takes no more messages, and no answers to earlier ones. */
@@ -156,7 +164,7 @@ final class RaftTransport implements Transport {
             receivingSnapshot.add(to);
         }
         loop.when(
-                network.call(to, new RaftCall(self, message), loop.timings().memberCall())
+                network.call(to, new RaftCall(self, to, message), loop.timings().memberCall())
                         .whenComplete((answer, error) -> {
                             if (bulky) {
                                 // A follower that refuses is still busy with an earlier offer, and each one holds a

@@ -182,7 +182,7 @@ final class GateTest {
         int wiped = rig.follower(1);
         Address candidate = rig.addresses.get(rig.follower(2));
         int term = rig.world
-                .await(probe.network().call(candidate, new Gate.SurveyMember(rig.addresses), Duration.ofSeconds(1)))
+                .await(probe.network().call(candidate, new Gate.SurveyMember(candidate, rig.addresses), Duration.ofSeconds(1)))
                 .term();
         rig.world
                 .wires()
@@ -197,7 +197,7 @@ final class GateTest {
                 .await(probe.network()
                         .call(
                                 rig.addresses.get(wiped),
-                                new RaftCall(candidate, new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
+                                new RaftCall(candidate, rig.addresses.get(wiped), new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
                                 Duration.ofSeconds(1)))
                 .reply());
         assertThat(ask.apply(term)).isEqualTo(new PeerMessage.Vote(term, false));
@@ -315,5 +315,21 @@ final class GateTest {
         IntStream.range(0, 3).forEach(member -> rig.start(member, rig.nodes[member].disk(), three, Rig.SMALL));
         rig.settle();
         assertThat(rig.world.await(client.commit(removal)).isLeaving("m4")).isTrue();
+    }
+
+    @Test
+    void aMemberThatTwoAddressesLeadToCountsOnce() {
+        Rig rig = Rig.running(16, 5);
+        MetadataClient client = rig.client();
+        rig.write(client, 0, 5);
+        int twice = rig.follower(1);
+        List<Integer> stopped = List.of(rig.follower(2), rig.follower(3), rig.follower(4));
+        stopped.forEach(member -> rig.nodes[member].kill());
+        rig.world.wires().redirect("m" + stopped.getFirst(), "m" + twice);
+
+        assertThatThrownBy(() -> rig.write(client, 5, 6)).hasMessageContaining("did not answer");
+
+        rig.restart(stopped.getLast());
+        assertWaits(rig, stopped.getLast(), "the member " + rig.addresses.get(twice) + " answers there");
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.testkit.World;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -267,5 +269,53 @@ final class MembershipTest {
         assertThat(listed(0).incarnation())
                 .isEqualTo(writers.getFirst().incarnation())
                 .isNotIn(displaced, 42L);
+    }
+
+    private Membership start(String host, Member as) {
+        SimNode node = rig.world.start(host);
+        return new Membership(node, rig.client(node), as);
+    }
+
+    private static Member broker(String name, String host, String backend) {
+        return new Member(name, Role.BROKER, "a", backend, World.addressOf(host), "", 1, Liveness.UP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"twin", "w0"})
+    void twoNodesOfOneNameDoNotKeepReplacingEachOther(String claimedHost) {
+        warmUp();
+        start("twin", new Member("w0", Role.WRITER, "a", "", World.addressOf(claimedHost), "", 0, Liveness.UP));
+        rig.runMillis(3000);
+        Member settled = listed(0);
+        rig.runMillis(5000);
+        assertThat(listed(0)).isEqualTo(settled);
+        assertThat(settled.address()).isEqualTo(World.addressOf("w0"));
+    }
+
+    @Test
+    void aNameOrAnAddressChangesHandsOnlyOnceItsUserIsDown() {
+        warmUp();
+        start("moved", new Member("w0", Role.WRITER, "a", "", World.addressOf("moved"), "", 0, Liveness.UP));
+        start("heir", broker("heir", "w1", "brokers"));
+        rig.runMillis(3000);
+        assertThat(listed(0).address()).isEqualTo(World.addressOf("w0"));
+        assertThat(observer.state().members()).doesNotContainKey("heir");
+
+        nodes.subList(0, 2).forEach(SimNode::kill);
+        rig.runMillis(3000);
+        assertThat(listed(0).address()).isEqualTo(World.addressOf("moved"));
+        assertThat(observer.state().members()).containsKey("heir");
+    }
+
+    @Test
+    void aNameKeepsItsRoleAndItsBackend() {
+        warmUp();
+        rig.world.await(observer.commit(new MemberCommand.Join(broker("b", "b", "brokers"), 0)));
+        Member elsewhere = broker("b", "b", "east").with(2, Liveness.UP);
+        assertThatThrownBy(() -> rig.world.await(observer.commit(new MemberCommand.Join(elsewhere, 1))))
+                .hasMessageContaining("belongs to backend 'brokers'");
+        assertThatThrownBy(() -> rig.world.await(observer.commit(new MemberCommand.Join(
+                        broker("w0", "w0", "brokers"), listed(0).incarnation()))))
+                .hasMessageContaining("has the role writer");
     }
 }

@@ -1,5 +1,7 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.objectstore.StoreMessages.Standing;
+import dev.shardlog.objectstore.StoreMessages.Page;
 import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -92,13 +94,22 @@ final class StorePeers {
     <R> CompletableFuture<R> call(int node, Request<R> request) {
         var handler = handlers.get(request.getClass());
         if (node != self || handler == null) {
-            return (isBulk(request) ? bulk : network).call(addresses.get(node), request, TIMEOUT);
+            return (isBulk(request) ? bulk : network).call(addresses.get(node), request, TIMEOUT).thenApply(answer -> requireFrom(node, answer));
         }
         try {
             return (CompletableFuture<R>) handler.apply(request);
         } catch (Failure refusal) {
             return failedFuture(refusal);
         }
+    }
+
+    /** Two addresses on the list may lead to one node, whose word must count once. */
+    private <R> R requireFrom(int node, R answer) {
+        Object proof = answer instanceof Page page ? page.standing() : answer;
+        if (proof instanceof Standing standing && standing.node() != node) {
+            throw Failure.unknown("another object store answers at " + address(node));
+        }
+        return answer;
     }
 
     private static boolean isBulk(Request<?> request) {

@@ -34,6 +34,7 @@ public final class Wires {
     private final World world;
     private final Map<String, SimNode> nodes = new HashMap<>();
     private final Map<String, Map<String, Long>> lastArrivalNs = new HashMap<>();
+    private final Map<String, String> redirects = new HashMap<>();
     private final List<Interception<Message>> rules = new ArrayList<>();
     private Function<Message, Duration> extraDelay = message -> Duration.ZERO;
     private double chaos;
@@ -54,6 +55,11 @@ public final class Wires {
 
     public Rule isolate(String node) {
         return drop(message -> message.from().equals(node) || message.to().equals(node));
+    }
+
+    /** From now on, the calls to one node's address reach this other node. Naming the same node twice undoes it. */
+    public void redirect(String address, String node) {
+        redirects.put(address, node);
     }
 
     /** Sets the chance that a message is lost, and equally that it is doubled, and that it is overtaken. */
@@ -102,7 +108,7 @@ public final class Wires {
         int copies = happens() ? 0 : happens() ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
             world.afterNs(drawDelayNs(message) + extraDelay.apply(message).toNanos(), () -> {
-                SimNode node = nodes.get(message.to());
+                SimNode node = nodes.get(message.answer() ? message.to() : redirects.getOrDefault(message.to(), message.to()));
                 if (refusing && node != null && !node.alive()) {
                     refused.run();
                 } else if (node != null) {
