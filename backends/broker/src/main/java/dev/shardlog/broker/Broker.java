@@ -50,9 +50,15 @@ public final class Broker {
 
     private void serve(Network network, BlockStore store, ReceiptFiles receipts) {
         network.serve(AppendBlocks.class, request -> append(store, receipts, request));
-        network.serve(SealSegment.class, request -> { requireName(request.broker()); return seal(store, receipts, request.segment()); });
+        network.serve(SealSegment.class, request -> {
+            requireName(request.broker());
+            return seal(store, receipts, request.segment());
+        });
         network.serve(ReadBlocks.class, request -> read(store, request));
-        network.serve(RepairBlocks.class, request -> { requireName(request.broker()); return repair(store, request.blocks()); });
+        network.serve(RepairBlocks.class, request -> {
+            requireName(request.broker());
+            return repair(store, request.blocks());
+        });
     }
 
     /** These answers count as one holder's word. An append names an incarnation, and a block that is read names itself. */

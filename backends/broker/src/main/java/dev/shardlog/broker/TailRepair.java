@@ -87,7 +87,8 @@ final class TailRepair {
             peers.loop()
                     .when(
                             peers.call(
-                                    target.name(), new RepairBlocks(target.name(), joined),
+                                    target.name(),
+                                    new RepairBlocks(target.name(), joined),
                                     peers.loop().timings().brokerCall()),
                             stored::complete,
                             failure -> {

@@ -135,7 +135,9 @@ final class Scene {
     SealSegment.Holding holding(String broker, SegmentId id) {
         return world.await(persist(
                 "T",
-                () -> client("T").network().call(World.addressOf(broker), new SealSegment(broker, id), Duration.ofSeconds(1))));
+                () -> client("T")
+                        .network()
+                        .call(World.addressOf(broker), new SealSegment(broker, id), Duration.ofSeconds(1))));
     }
 
     void assertReadable(TestAppender appender, long limit) {

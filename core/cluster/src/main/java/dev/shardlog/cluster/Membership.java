@@ -31,6 +31,7 @@ public final class Membership implements Presence {
     private boolean wasReplaced;
     /** The run that has taken this node's name for the second time. It keeps the name while it is up. */
     private long namesakeRun;
+
     private String refusal = "";
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
@@ -103,8 +104,9 @@ public final class Membership implements Presence {
 
     private CompletableFuture<ClusterState> join(ClusterState synced) {
         Member known = synced.members().get(name());
-        // The roster cannot tell a namesake that claims this node's address from a restart, so one of the two gives way.
-        if ( known != null && known.up() && known.incarnation() == namesakeRun) {
+        // The roster cannot tell a namesake that claims this node's address from a restart, so one of the two gives
+        // way.
+        if (known != null && known.up() && known.incarnation() == namesakeRun) {
             throw Failure.conflict("a namesake is running, and no two nodes may share a name");
         }
         return metadata.commit(new MemberCommand.Join(self, known == null ? 0 : known.incarnation()));

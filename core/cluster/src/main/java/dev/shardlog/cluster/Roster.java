@@ -22,7 +22,8 @@ final class Roster {
             requireSameNode(state, member);
             requireNoRival(state, member);
         }
-        if (!state.members().containsKey(member.name()) && !draft.settings.expected().containsKey(member.name())) {
+        if (!state.members().containsKey(member.name())
+                && !draft.settings.expected().containsKey(member.name())) {
             if (member.role() == Role.INDEXER
                     && draft.settings.expected(Role.INDEXER).isEmpty()) {
                 throw Failure.conflict("a cluster that was created without indexers stays a plain log");
@@ -59,7 +60,8 @@ final class Roster {
     /** A name or an address changes hands only once its last user is down. */
     private static void requireNoRival(ClusterState state, Member member) {
         for (Member other : state.members().values()) {
-            if (other.up() && other.name().equals(member.name()) != other.address().equals(member.address())) {
+            if (other.up()
+                    && other.name().equals(member.name()) != other.address().equals(member.address())) {
                 throw Failure.conflict(other.name() + " is running at " + other.address()
                         + ", and no two nodes may share a name or an address");
             }

@@ -210,7 +210,7 @@ public final class MetadataMember {
     private void serveMembers() {
         network.serve(SurveyMember.class, survey -> {
             RaftTransport.requireAddressee(self, survey.to());
-if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
+            if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
                 throw Failure.invalid("it lists other members: " + members);
             }
             if (gate != null) {

@@ -182,7 +182,8 @@ final class GateTest {
         int wiped = rig.follower(1);
         Address candidate = rig.addresses.get(rig.follower(2));
         int term = rig.world
-                .await(probe.network().call(candidate, new Gate.SurveyMember(candidate, rig.addresses), Duration.ofSeconds(1)))
+                .await(probe.network()
+                        .call(candidate, new Gate.SurveyMember(candidate, rig.addresses), Duration.ofSeconds(1)))
                 .term();
         rig.world
                 .wires()
@@ -197,7 +198,10 @@ final class GateTest {
                 .await(probe.network()
                         .call(
                                 rig.addresses.get(wiped),
-                                new RaftCall(candidate, rig.addresses.get(wiped), new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
+                                new RaftCall(
+                                        candidate,
+                                        rig.addresses.get(wiped),
+                                        new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
                                 Duration.ofSeconds(1)))
                 .reply());
         assertThat(ask.apply(term)).isEqualTo(new PeerMessage.Vote(term, false));

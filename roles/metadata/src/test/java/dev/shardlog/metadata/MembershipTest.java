@@ -1,9 +1,8 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.testkit.World;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.Member;
@@ -14,6 +13,7 @@ import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

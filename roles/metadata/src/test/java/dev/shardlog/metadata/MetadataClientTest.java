@@ -238,7 +238,10 @@ final class MetadataClientTest {
         rig.runMillis(500); // The follower catches up.
         Image.Tip tip = rig.world
                 .await(node.network()
-                        .call(rig.addresses.get(follower), new Gate.SurveyMember(rig.addresses.get(follower), rig.addresses), Duration.ofSeconds(1)))
+                        .call(
+                                rig.addresses.get(follower),
+                                new Gate.SurveyMember(rig.addresses.get(follower), rig.addresses),
+                                Duration.ofSeconds(1)))
                 .tip();
         PeerMessage gap = new PeerMessage.AppendEntries(
                 tip.term(), tip, List.of(new Image.Entry(9, tip.term(), Decision.NOTHING)), 0, 0, 0);

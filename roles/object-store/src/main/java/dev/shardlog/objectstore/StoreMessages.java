@@ -22,7 +22,8 @@ final class StoreMessages {
      * @param clock the highest version that it has heard of
      * @param unidentified the versions of its damaged files that may hold an object of which it knows nothing
      */
-    record Standing(int node, long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
+    record Standing(
+            int node, long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
     @WireName("store.write")

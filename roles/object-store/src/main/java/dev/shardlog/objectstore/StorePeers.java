@@ -1,12 +1,12 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.objectstore.StoreMessages.Standing;
-import dev.shardlog.objectstore.StoreMessages.Page;
 import static dev.shardlog.bucket.Holders.COPIES;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.Fetched;
+import dev.shardlog.objectstore.StoreMessages.Page;
+import dev.shardlog.objectstore.StoreMessages.Standing;
 import dev.shardlog.objectstore.StoreMessages.StoreFetch;
 import dev.shardlog.objectstore.StoreMessages.StoreSalvage;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
@@ -94,7 +94,9 @@ final class StorePeers {
     <R> CompletableFuture<R> call(int node, Request<R> request) {
         var handler = handlers.get(request.getClass());
         if (node != self || handler == null) {
-            return (isBulk(request) ? bulk : network).call(addresses.get(node), request, TIMEOUT).thenApply(answer -> requireFrom(node, answer));
+            return (isBulk(request) ? bulk : network)
+                    .call(addresses.get(node), request, TIMEOUT)
+                    .thenApply(answer -> requireFrom(node, answer));
         }
         try {
             return (CompletableFuture<R>) handler.apply(request);

@@ -326,7 +326,8 @@ class ReplicationTest {
         store.hosts[2].kill();
         world.wires().redirect(name(1), name(0));
         for (int attempt = 0; attempt < 3; attempt++) { // The first learns the token of whoever answers.
-            assertThat(failureOf(() -> world.await(store.put(0, "a", 10))).isTransient()).isTrue();
+            assertThat(failureOf(() -> world.await(store.put(0, "a", 10))).isTransient())
+                    .isTrue();
             world.runFor(Duration.ofSeconds(2));
         }
     }

@@ -108,7 +108,8 @@ public final class Wires {
         int copies = happens() ? 0 : happens() ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
             world.afterNs(drawDelayNs(message) + extraDelay.apply(message).toNanos(), () -> {
-                SimNode node = nodes.get(message.answer() ? message.to() : redirects.getOrDefault(message.to(), message.to()));
+                SimNode node =
+                        nodes.get(message.answer() ? message.to() : redirects.getOrDefault(message.to(), message.to()));
                 if (refusing && node != null && !node.alive()) {
                     refused.run();
                 } else if (node != null) {
