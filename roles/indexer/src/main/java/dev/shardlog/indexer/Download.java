@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.index.files.StagingFolder;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Done;
@@ -32,17 +33,35 @@ final class Download {
         this.folder = folder;
     }
 
-    CompletableFuture<Done> run(Snapshot snapshot) {
-        return objects.manifestOf(snapshot).thenCompose(manifest -> fetch(manifest, true));
+    /** @param staging what the folder writes through */
+    CompletableFuture<Done> run(Snapshot snapshot, IndexFolders disk, StagingFolder staging) {
+        return objects.manifestOf(snapshot)
+                .thenCompose(manifest -> fetch(lane.run(() -> keepWhatMatches(manifest, true))
+                        .thenCompose(missing -> makeRoom(missing, disk, staging).thenApply(made -> missing))));
     }
 
     /** Adds a snapshot's files, and leaves the others in the folder. */
     CompletableFuture<Done> add(SnapshotManifest manifest) {
-        return fetch(manifest, false);
+        return fetch(lane.run(() -> keepWhatMatches(manifest, false)));
     }
 
-    private CompletableFuture<Done> fetch(SnapshotManifest manifest, boolean alone) {
-        return lane.run(() -> keepWhatMatches(manifest, alone))
+    /** If the disk cannot hold both, the old files go first, once the new ones have been read through and found sound. */
+    private CompletableFuture<Done> makeRoom(
+            List<SnapshotManifest.Entry> missing, IndexFolders disk, StagingFolder staging) {
+        long needed = missing.stream().mapToLong(entry -> entry.file().length()).sum();
+        return lane.run(() -> staging.hidesAny() && disk.freeBytes() < needed)
+                .thenCompose(cramped -> !cramped
+                        ? Done.now()
+                        : new PackReader(objects, lane, missing, (file, bytes, offset, length) -> {})
+                                .readAll()
+                                .thenCompose(sound -> lane.run(() -> {
+                                    staging.deleteHidden();
+                                    return Done.DONE;
+                                })));
+    }
+
+    private CompletableFuture<Done> fetch(CompletableFuture<List<SnapshotManifest.Entry>> wanted) {
+        return wanted
                 .thenCompose(missing -> new PackReader(objects, lane, missing, this::write).readAll())
                 .exceptionallyCompose(error -> lane.run(() -> {
                     IOUtils.closeWhileHandlingException(out);

@@ -43,8 +43,8 @@ final class HostedPartition {
     /** Whether nothing is open, or opening, or closing. */
     private boolean idle = true;
 
-    /** What the machine ran out of, until the replica has caught up and committed again. */
-    private @Nullable String shortage;
+    /** Why the disk failed it, other than by a bad read, until the replica has caught up and committed again. */
+    private @Nullable String diskTrouble;
 
     private @Nullable ReplayWatch replay;
 
@@ -70,7 +70,7 @@ final class HostedPartition {
         scrubber.start();
         if (idle) {
             idle = false;
-            open(true);
+            open(Recovery.Local.FIRST);
         }
     }
 
@@ -88,13 +88,13 @@ final class HostedPartition {
         held = false;
         scrubber.stop();
         if (replica != null) {
-            close("no longer one of its replicas", false);
+            close("no longer one of its replicas", Recovery.Local.FIRST);
         }
         return idle;
     }
 
-    private void open(boolean tryLocal) {
-        attempt(new Recovery(around, partition, lanes.index(), bufferBytes, tryLocal, step -> opening = step));
+    private void open(Recovery.Local local) {
+        attempt(new Recovery(around, partition, lanes.index(), bufferBytes, local, step -> opening = step));
     }
 
     private void attempt(Recovery recovery) {
@@ -115,7 +115,7 @@ final class HostedPartition {
                                     opened.store(),
                                     opened.applier(),
                                     bufferBytes,
-                                    this::reopen);
+                                    this::ended);
                             new SegmentScrubber(around.loop(), around.chores(), replica).start();
                             // With a copy lost, the next loss may need the snapshot. New copies are too many to read it
                             // each.
@@ -130,18 +130,24 @@ final class HostedPartition {
                         });
     }
 
-    private void reopen(String reason, boolean tooOld) {
-        LOG.warn("opening partition {} again: {}", partition.id(), reason);
-        shortage = Recovery.isShortage(reason) ? reason : shortage;
-        close("opening its files again: " + reason, tooOld);
+    private void ended(String reason, boolean tooOld) {
+        if (!tooOld && requireNonNull(replica).store().folder().damage() == null) {
+            diskTrouble = reason;
+        }
+        reopen(reason, tooOld ? Recovery.Local.NEVER : Recovery.Local.FIRST);
     }
 
-    private void close(String why, boolean tooOld) {
+    private void reopen(String reason, Recovery.Local local) {
+        LOG.warn("opening partition {} again: {}", partition.id(), reason);
+        close("opening its files again: " + reason, local);
+    }
+
+    private void close(String why, Recovery.Local local) {
         Replica ended = requireNonNull(replica);
         replica = null;
         opening = why;
         Loop loop = around.loop();
-        loop.detach(ended.close().thenCompose(closed -> loop.sleep(RETRY_PAUSE)).thenRun(() -> open(!tooOld)));
+        loop.detach(ended.close().thenCompose(closed -> loop.sleep(RETRY_PAUSE)).thenRun(() -> open(local)));
     }
 
     void tick() {
@@ -149,7 +155,7 @@ final class HostedPartition {
             replica.tick();
         }
         if (replica != null && lineageOf(replica) == Lineage.FOLLOWS) {
-            reopen("an earlier release wrote its files, which may differ from another replica's", true);
+            reopen("an earlier release wrote its files, which may differ from another replica's", Recovery.Local.LAST);
         }
         if (replica != null) {
             snapshots.tick(replica);
@@ -163,23 +169,23 @@ final class HostedPartition {
 
     private void noteProgress(Replica open) {
         if (open.lag().hasCaughtUp()) {
-            shortage = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
+            diskTrouble = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
                     ? null
-                    : shortage;
+                    : diskTrouble;
             return;
         }
         String why =
                 requireNonNull(replay).whyGiveWay(Snapshot.of(around.metadata().state(), partition), open.searchable());
         if (why != null) {
-            reopen(why, true);
+            reopen(why, Recovery.Local.LAST);
         }
     }
 
     /** What keeps health from green, although the replica may be serving. */
     List<String> problems() {
         List<String> problems = new ArrayList<>(snapshots.problems());
-        if (shortage != null) {
-            problems.add("cannot store partition " + partition.id() + ": " + shortage);
+        if (diskTrouble != null) {
+            problems.add("cannot store partition " + partition.id() + ": " + diskTrouble);
         }
         if (replica != null && replica.lacksMemory()) {
             problems.add("partition " + partition.id()

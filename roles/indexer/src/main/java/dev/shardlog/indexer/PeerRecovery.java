@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Decides when a {@link Recovery} starts from the checkpoint of another copy in its zone. Its futures say whether it has one, and never fail. */
+/** Decides when a {@link Recovery} starts from the checkpoint of another copy in its zone. Its futures give the files if it has them, and never fail. */
 final class PeerRecovery {
     /** After a failure, so that the other sources get their turn. */
     private static final Duration PAUSE = Duration.ofSeconds(5);
@@ -27,7 +28,7 @@ final class PeerRecovery {
     private final Loop loop;
     private final Partition partition;
     private final Worker lane;
-    private final Callable<CheckedFolder> folder;
+    private final Callable<Replacement> folder;
     private final Consumer<String> progress;
     private boolean refreshed;
     private long triedNs;
@@ -36,7 +37,7 @@ final class PeerRecovery {
             IndexerContext around,
             Partition partition,
             Worker lane,
-            Callable<CheckedFolder> folder,
+            Callable<Replacement> folder,
             Consumer<String> progress) {
         this.around = around;
         this.loop = around.loop();
@@ -47,44 +48,44 @@ final class PeerRecovery {
         this.triedNs = loop.nowNs() - PAUSE.toNanos();
     }
 
-    /** Brings local files that are far behind the log up to date, once. They stay as they are unless that succeeds. */
-    CompletableFuture<Boolean> refresh() {
+    /** Fetches newer files if the local ones are far behind the log, once. */
+    CompletableFuture<Optional<Replacement>> refresh() {
         List<Member> lenders = Borrowing.lenders(around.metadata().state(), partition.id(), around.name());
         if (refreshed || lenders.isEmpty()) {
-            return completedFuture(false);
+            return completedFuture(Optional.empty());
         }
         refreshed = true;
-        return lane.run(() -> CheckpointSummary.of(folder.call()))
+        return lane.run(() -> CheckpointSummary.of(around.folders().open(partition.id())))
                 .thenCompose(local -> local.isEmpty()
-                        ? completedFuture(false)
+                        ? completedFuture(Optional.empty())
                         : around.log()
                                 .tails(partition.shards())
                                 .thenCompose(tails ->
                                         around.tuning().isFarBehind(local.get().positions(), tails)
-                                                ? borrow(lenders, local.get().lineage()::equals, true)
-                                                : completedFuture(false)))
-                .exceptionally(error -> false);
+                                                ? borrow(lenders, local.get().lineage()::equals)
+                                                : completedFuture(Optional.empty())))
+                .exceptionally(error -> Optional.empty());
     }
 
     /** Takes the place of local files that are of no use. */
-    CompletableFuture<Boolean> replace(ClusterState state) {
+    CompletableFuture<Optional<Replacement>> replace(ClusterState state) {
         Snapshot snapshot = Snapshot.of(state, partition);
         List<Member> lenders = Borrowing.lenders(state, partition.id(), around.name());
         if (snapshot == null || lenders.isEmpty() || !loop.hasElapsed(triedNs, PAUSE)) {
-            return completedFuture(false);
+            return completedFuture(Optional.empty());
         }
         return borrow(
                         lenders,
-                        lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()),
-                        false)
-                .exceptionally(error -> false)
+                        lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()))
+                .exceptionally(error -> Optional.empty())
                 .whenComplete((copied, error) -> triedNs = loop.nowNs());
     }
 
-    private CompletableFuture<Boolean> borrow(List<Member> lenders, Predicate<String> lineages, boolean keepsOld) {
+    private CompletableFuture<Optional<Replacement>> borrow(List<Member> lenders, Predicate<String> lineages) {
         progress.accept("copying the files of a peer");
         return lane.run(folder)
-                .thenCompose(files -> new Borrowing(around.exchange(), partition.id(), files, lane, lineages, keepsOld)
-                        .from(lenders));
+                .thenCompose(into -> new Borrowing(around.exchange(), partition.id(), into.files(), lane, lineages)
+                        .from(lenders)
+                        .thenApply(copied -> copied ? Optional.of(into) : Optional.empty()));
     }
 }

@@ -36,11 +36,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens a partition once, from the first source that is sound: the local files, those of a peer in this zone, the snapshot, the snapshot with which a peer
  * replaces a bad one, or the log if that still starts at 0. Its owner repeats {@link #attempt} until one succeeds.
+ *
+ * <p>No error proves that the local files are lost for good. So they are deleted only once another source is known to be sound, and are tried
+ * again for as long as none is.
  */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-    /** One read may have gone wrong by chance, and a download deletes what may be the best copy. */
+    /** One read may have gone wrong by chance, and a download takes far longer than another. */
     private static final int LOCAL_ATTEMPTS = 2;
 
     /** How long the log waits for a peer's snapshot, or for the store to return. Either is much quicker to open. */
@@ -51,8 +54,20 @@ final class Recovery {
 
     private static final int MOST_SHARES = 16;
 
-    private static final Duration PROBE_PAUSE = Duration.ofMillis(200);
     private static final Duration DOWNLOAD_AGAIN = Duration.ofSeconds(5);
+    private static final Duration LOCAL_AGAIN = Duration.ofSeconds(5);
+
+    /** The label of a failure of this node's disk, which says nothing against the source. */
+    private static final String OF_DISK = "disk";
+
+    /** When to try the local files. */
+    enum Local {
+        FIRST,
+        /** They are sound, but a snapshot would be better. */
+        LAST,
+        /** The log no longer reaches back to them. */
+        NEVER
+    }
 
     /** @param passedOver the manifest of a snapshot that could not be had, if the log stood in for it */
     record Opened(
@@ -69,21 +84,24 @@ final class Recovery {
     private final Consumer<String> progress;
     private final PeerRecovery peers;
     private final FreshSeeds parents;
+    private final LogCheck log;
+    private final Local local;
 
     /** Only the lane draws from it. */
     private final SplittableRandom seeds;
 
     private int localAttempts;
+    private long triedLocalNs;
+    private String localTrouble = "";
     private boolean replacedByPeer;
     private @Nullable Miss miss;
 
-    /** @param tryLocal false if the local files are known to be older than the log */
     Recovery(
             IndexerContext around,
             Partition partition,
             Worker lane,
             long bufferBytes,
-            boolean tryLocal,
+            Local local,
             Consumer<String> progress) {
         this.around = around;
         this.loop = around.loop();
@@ -91,17 +109,13 @@ final class Recovery {
         this.lane = lane;
         this.bufferBytes = bufferBytes;
         this.progress = progress;
-        this.peers = new PeerRecovery(around, partition, this::onFiles, this::folder, progress);
+        this.peers = new PeerRecovery(around, partition, this::onFiles, this::replacement, progress);
         this.parents = new FreshSeeds(around, partition);
         this.seeds = new SplittableRandom(loop.random().nextLong());
-        this.localAttempts = tryLocal ? LOCAL_ATTEMPTS : 0;
-    }
-
-    /** Whether the machine has run out of something, which says nothing against the files. Java has only the words. */
-    static boolean isShortage(String trouble) {
-        return trouble.contains("No space left")
-                || trouble.contains("quota exceeded")
-                || trouble.contains("Too many open files");
+        this.log = new LogCheck(loop, around.log(), lane, partition.shards());
+        this.local = local;
+        this.localAttempts = local == Local.FIRST ? LOCAL_ATTEMPTS : 0;
+        this.triedLocalNs = loop.nowNs();
     }
 
     static List<String> replicasUp(ClusterState state, Partition partition) {
@@ -111,24 +125,22 @@ final class Recovery {
     }
 
     CompletableFuture<Opened> attempt() {
+        CompletableFuture<Optional<Opened>> refreshed =
+                localAttempts > 0 ? peers.refresh().thenCompose(this::openBorrowed) : completedFuture(Optional.empty());
+        return refreshed.thenCompose(newer -> newer.isPresent() ? completedFuture(newer.get()) : fromFirstSource());
+    }
+
+    private CompletableFuture<Opened> fromFirstSource() {
         // The sync also brings the type of every field that the files can hold.
-        return (localAttempts > 0 ? peers.refresh() : completedFuture(false))
-                .thenCompose(copied -> around.metadata().sync())
+        return around.metadata()
+                .sync()
                 .thenCompose(state -> fromLocalFiles(state)
-                        .thenCompose(
-                                local -> local.isPresent() ? replayedIfInherited(local.get(), state) : rebuild(state)));
+                        .thenCompose(own -> own.isPresent() ? replayedIfInherited(own.get(), state) : rebuild(state)));
     }
 
     /** Whether a peer's files took the place of lost ones, so that nothing read the snapshot. */
     boolean wasReplacedByPeer() {
         return replacedByPeer;
-    }
-
-    CompletableFuture<Done> deleteFiles() {
-        return onFiles(() -> {
-            IndexFiles.keepOnly(folder(), Set.of());
-            return Done.DONE;
-        });
     }
 
     /** Empty if there are none, or they are no good. */
@@ -143,12 +155,16 @@ final class Recovery {
                             : Optional.<Opened>empty();
                 })
                 .handle((opened, error) -> {
+                    triedLocalNs = loop.nowNs();
                     if (error != null) {
                         Failure failure = Failure.of(error);
-                        if (isShortage(failure.getMessage()) || --localAttempts > 0) {
+                        if (--localAttempts > 0) {
                             throw failure;
                         }
-                        LOG.warn("partition {} will be rebuilt: {}", partition.id(), failure.getMessage());
+                        if (localTrouble.isEmpty()) {
+                            LOG.warn("partition {} will be rebuilt: {}", partition.id(), failure.getMessage());
+                        }
+                        localTrouble = "; its own files do not open: " + failure.getMessage();
                     }
                     localAttempts = 0;
                     return error == null ? opened : Optional.empty();
@@ -156,47 +172,65 @@ final class Recovery {
     }
 
     /** Replicas of 0.2.0 could skip sound writes. While the whole log is there, and short, replaying it brings those back. */
-    private CompletableFuture<Opened> replayedIfInherited(Opened local, ClusterState state) {
-        long[] positions = local.store().positions();
-        if (!local.store().isInherited() || Arrays.stream(positions).sum() > MOST_REPLAYED) {
-            return completedFuture(local);
+    private CompletableFuture<Opened> replayedIfInherited(Opened own, ClusterState state) {
+        long[] positions = own.store().positions();
+        if (!own.store().isInherited() || Arrays.stream(positions).sum() > MOST_REPLAYED) {
+            return completedFuture(own);
         }
-        long startNs = loop.nowNs();
-        return loop.retry(PROBE_PAUSE, () -> !loop.hasElapsed(startNs, PATIENCE), () -> probeLog(positions))
+        return log.readBelow(positions)
                 .handle((whole, error) -> error == null)
                 .thenCompose(whole -> !whole
-                        ? completedFuture(local)
+                        ? completedFuture(own)
                         : onFiles(() -> {
-                                    local.store().close();
+                                    own.store().close();
                                     return Done.DONE;
                                 })
-                                .thenCompose(closed -> fromLog(state, null)));
-    }
-
-    /** Fails unless each shard that has reached a position can be read from its start. */
-    private CompletableFuture<?> probeLog(long[] positions) {
-        return Futures.all(IntStream.range(0, positions.length)
-                .filter(slot -> positions[slot] > 0)
-                .mapToObj(slot -> around.log().read(partition.shards().get(slot), 0, 1))
-                .toList());
+                                .thenCompose(closed -> startEmpty(state, null)));
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {
-        return fromPeer(state)
-                .thenCompose(
-                        borrowed -> borrowed.isPresent() ? completedFuture(borrowed.get()) : fromBucketOrLog(state));
+        return peers.replace(state)
+                .thenCompose(this::openBorrowed)
+                .thenCompose(borrowed -> {
+                    replacedByPeer = borrowed.isPresent();
+                    return borrowed.isPresent() ? completedFuture(borrowed.get()) : fromBucketOrLog(state);
+                })
+                .exceptionally(error -> {
+                    if (local != Local.NEVER && loop.hasElapsed(triedLocalNs, LOCAL_AGAIN)) {
+                        localAttempts = 1;
+                    }
+                    throw Failure.retryable(Failure.of(error).getMessage() + localTrouble);
+                });
     }
 
-    private CompletableFuture<Optional<Opened>> fromPeer(ClusterState state) {
-        return peers.replace(state).thenCompose(copied -> {
-            if (!copied) {
-                return completedFuture(Optional.empty());
-            }
-            localAttempts = 1;
-            replacedByPeer = true;
-            // The sync brings the type of every field that those newer files can hold.
-            return around.metadata().sync().thenCompose(this::fromLocalFiles);
-        });
+    /** Empty if there is none, or it does not open. */
+    private CompletableFuture<Optional<Opened>> openBorrowed(Optional<Replacement> borrowed) {
+        if (borrowed.isEmpty()) {
+            return completedFuture(Optional.empty());
+        }
+        Replacement newer = borrowed.get();
+        // The sync brings the type of every field that those newer files can hold.
+        return around.metadata()
+                .sync()
+                .thenCompose(state -> onFiles(
+                                () -> Optional.of(commit(newer, open(verified(newer.files(), state), state, null))))
+                        .exceptionally(error -> {
+                            LOG.warn(
+                                    "a peer's files of partition {} do not open: {}",
+                                    partition.id(),
+                                    Failure.of(error).getMessage());
+                            return Optional.empty();
+                        }));
+    }
+
+    private static Opened commit(Replacement replacement, Opened opened) throws IOException {
+        try {
+            replacement.staging().commit();
+            return opened;
+        } catch (IOException | RuntimeException trouble) {
+            opened.store().close();
+            throw trouble;
+        }
     }
 
     private CompletableFuture<Opened> fromBucketOrLog(ClusterState state) {
@@ -217,7 +251,7 @@ final class Recovery {
         }
         return fromSnapshot(state, snapshot).exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
-            if (isShortage(failure.getMessage())) {
+            if (failure.label().equals(OF_DISK)) {
                 throw failure;
             }
             if (failure.kind() == Failure.Kind.GONE) {
@@ -237,13 +271,14 @@ final class Recovery {
     }
 
     private CompletableFuture<Opened> fromSnapshot(ClusterState state, Snapshot snapshot) {
-        return onFiles(this::folder)
-                .thenCompose(files -> new Download(new SnapshotObjects(around, partition), this::onFiles, files)
-                        .run(snapshot)
-                        .thenCompose(downloaded -> onFiles(() -> openDownloaded(files, state, snapshot))));
+        return onFiles(this::replacement)
+                .thenCompose(into -> new Download(new SnapshotObjects(around, partition), this::onFiles, into.files())
+                        .run(snapshot, around.folders(), into.staging())
+                        .thenCompose(downloaded ->
+                                onFiles(() -> commit(into, openDownloaded(into.files(), state, snapshot)))));
     }
 
-    /** Each file is as it was uploaded. If they read back so and still do not open, the snapshot is to blame, not the disk. */
+    /** Each file is as it was uploaded. If they read back so and still make no sense, the snapshot is to blame, not the disk. */
     private Opened openDownloaded(CheckedFolder files, ClusterState state, Snapshot snapshot) throws IOException {
         Opened opened;
         try {
@@ -254,7 +289,7 @@ final class Recovery {
                     files.verify(name);
                 }
             }
-            if (files.damage() != null) {
+            if (files.damage() != null || !IndexFiles.isOfContent(trouble)) {
                 throw trouble;
             }
             throw Snapshot.unusable("snapshot " + snapshot.manifest() + " does not open: " + trouble);
@@ -272,7 +307,7 @@ final class Recovery {
         if (!hopeless && !loop.hasElapsed(missed.sinceNs(), PATIENCE)) {
             return failedFuture(missed.why());
         }
-        return probeLog(snapshot.positions())
+        return log.probe(snapshot.positions())
                 .exceptionally(error -> {
                     throw Failure.retryable(missed.why().getMessage() + ", and the log cannot be read from its start: "
                             + Failure.of(error).getMessage());
@@ -286,17 +321,36 @@ final class Recovery {
                 });
     }
 
+    /** A replay takes long and may meet a hole, so files that might yet open wait until the whole log has been read. */
     private CompletableFuture<Opened> fromLog(ClusterState state, @Nullable String passedOver) {
-        return deleteFiles().thenCompose(deleted -> onFiles(() -> open(folder(), state, passedOver)));
+        return onFiles(() -> IndexStore.exists(folder()))
+                .thenCompose(hasFiles -> hasFiles ? log.readAll() : Done.now())
+                .thenCompose(sound -> startEmpty(state, passedOver));
+    }
+
+    private CompletableFuture<Opened> startEmpty(ClusterState state, @Nullable String passedOver) {
+        return onFiles(() -> {
+            CheckedFolder files = folder();
+            IndexFiles.keepOnly(files, Set.of());
+            return open(files, state, passedOver);
+        });
+    }
+
+    private CheckedFolder folder() throws IOException {
+        return new CheckedFolder(disk(), around.pages());
+    }
+
+    private Replacement replacement() throws IOException {
+        return Replacement.in(disk(), around.pages());
     }
 
     /** Opens it anew each time, since it may have been deleted. Nothing holds its lock, whose file may be damaged too. */
-    private CheckedFolder folder() throws IOException {
+    private Directory disk() throws IOException {
         Directory disk = around.folders().open(partition.id());
         if (List.of(disk.listAll()).contains(IndexWriter.WRITE_LOCK_NAME)) {
             disk.deleteFile(IndexWriter.WRITE_LOCK_NAME);
         }
-        return new CheckedFolder(disk, around.pages());
+        return disk;
     }
 
     private CheckedFolder verified(CheckedFolder files, ClusterState state) throws IOException {
@@ -342,7 +396,7 @@ final class Recovery {
             } catch (Failure expected) {
                 throw expected;
             } catch (IOException | RuntimeException trouble) {
-                throw Failure.retryable(trouble.toString());
+                throw Failure.retryable(trouble.toString()).as(OF_DISK);
             }
         });
     }

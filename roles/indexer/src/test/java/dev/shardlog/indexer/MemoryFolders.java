@@ -27,6 +27,13 @@ final class MemoryFolders implements IndexFolders {
     /** The bytes last written under each name, which open readers share. */
     final Map<String, byte[]> contents = new TreeMap<>();
 
+    long freeBytes = Long.MAX_VALUE;
+
+    @Override
+    public long freeBytes() {
+        return freeBytes;
+    }
+
     @Override
     public Directory open(int partition) {
         return folders.computeIfAbsent(

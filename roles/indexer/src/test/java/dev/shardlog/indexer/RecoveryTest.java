@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.indexer.segments.SegmentMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
@@ -311,6 +312,84 @@ class RecoveryTest {
         awaitProblem(rig, FIRST, "No space left");
         rig.world.runFor(Duration.ofSeconds(30));
         full.set(false);
+        assertMended(rig);
+    }
+
+    /** The first indexer's disk, on which no file opens while {@code failing} is set. */
+    private static MemoryFolders failingDisk(Rig rig, AtomicBoolean failing, long freeBytes) {
+        MemoryFolders disk = rig.disks.get(FIRST).copy(rig.world.random(), 0);
+        disk.freeBytes = freeBytes;
+        disk.folders.put(0, new FilterDirectory(disk.open(0)) {
+            @Override
+            public IndexInput openInput(String name, IOContext context) throws IOException {
+                if (failing.get()) {
+                    throw new IOException("Zu viele offene Dateien");
+                }
+                return super.openInput(name, context);
+            }
+        });
+        return disk;
+    }
+
+    private static void assertFilesOutlastErrors(Rig rig, long freeBytes) throws IOException {
+        AtomicBoolean failing = new AtomicBoolean(true);
+        MemoryFolders disk = failingDisk(rig, failing, freeBytes);
+        String[] files = disk.open(0).listAll();
+        rig.restart(FIRST, disk);
+        rig.world.runFor(Duration.ofMinutes(1));
+        assertThat(disk.open(0).listAll()).contains(files);
+        assertThat(rig.conditions.get(FIRST).waitingFor()).contains("Zu viele offene Dateien");
+        failing.set(false);
+        assertMended(rig);
+    }
+
+    @ParameterizedTest
+    @MethodSource("harms")
+    void passingErrorsDoNotCostTheLastCopy(Consumer<Rig> harm) throws IOException {
+        Rig rig = filled(1);
+        harm.accept(rig);
+        assertFilesOutlastErrors(rig, Long.MAX_VALUE);
+    }
+
+    @Test
+    void norDoTheyOnADiskWithNoRoomForBoth() throws IOException {
+        Rig rig = filled(1);
+        rig.bucket.objects().remove(oldestPack(rig));
+        assertFilesOutlastErrors(rig, 0);
+    }
+
+    @Test
+    void norDoTheyWhenTheLogStartsAtZeroButHasAHole() throws IOException {
+        Rig rig = filled(1);
+        rig.keepsWholeLog = true;
+        rig.unreadablePosition = 150;
+        rig.bucket.objects().remove(snapshot(rig).manifest());
+        assertFilesOutlastErrors(rig, Long.MAX_VALUE);
+    }
+
+    @Test
+    void norDoTheyWhenAPeerDiesWhileItLendsItsFiles() throws IOException {
+        Rig rig = filled(new Rig(1, 1, 2));
+        rig.bucket.objects().remove(snapshot(rig).manifest());
+        rig.tamper = (from, answer) -> {
+            if (answer instanceof SegmentMessages.Loan) {
+                rig.nodes.get("indexer-2").kill();
+            }
+        };
+        AtomicBoolean failing = new AtomicBoolean(true);
+        MemoryFolders disk = failingDisk(rig, failing, Long.MAX_VALUE);
+        String[] files = disk.open(0).listAll();
+        rig.restart(FIRST, disk);
+        rig.world.runFor(Duration.ofMinutes(1));
+        assertThat(disk.open(0).listAll()).contains(files);
+    }
+
+    @Test
+    void damagedFilesMakeRoomForASoundSnapshot() {
+        Rig rig = filled(1);
+        MemoryFolders disk = rig.disks.get(FIRST).copy(rig.world.random(), 1);
+        disk.freeBytes = 0;
+        rig.restart(FIRST, disk);
         assertMended(rig);
     }
 }

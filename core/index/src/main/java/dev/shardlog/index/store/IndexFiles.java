@@ -1,5 +1,13 @@
 package dev.shardlog.index.store;
 
+import org.apache.lucene.index.IndexNotFoundException;
+import org.apache.lucene.index.IndexFormatTooNewException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.CorruptIndexException;
+import java.nio.file.NoSuchFileException;
+import java.io.UncheckedIOException;
+import java.io.EOFException;
+import static java.util.Objects.requireNonNull;
 import dev.shardlog.index.files.CheckedFolder;
 import java.io.IOException;
 import java.util.HashSet;
@@ -34,6 +42,16 @@ public final class IndexFiles {
         }
     }
 
+    /** Whether an error of opening is about what the files hold, and not about the machine, such as a full disk. */
+    public static boolean isOfContent(Exception trouble) {
+        return switch (trouble) {
+            case UncheckedIOException wrapped -> isOfContent(requireNonNull(wrapped.getCause()));
+            case CorruptIndexException _, IndexFormatTooOldException _, IndexFormatTooNewException _ -> true;
+            case EOFException _, NoSuchFileException _, IndexNotFoundException _, RuntimeException _ -> true;
+            default -> false;
+        };
+    }
+
     /** See {@link IndexStore#verify}. */
     static void verify(CheckedFolder folder, String clusterId, List<Integer> shards) throws IOException {
         List<String> all = Checkpoint.namesIn(folder);
@@ -44,8 +62,9 @@ public final class IndexFiles {
             Checkpoint newest = Checkpoint.read(folder, all.getLast());
             if (!newest.clusterId().equals(clusterId)
                     || !newest.shards().keySet().equals(Set.copyOf(shards))) {
-                throw new IOException("the files are of cluster " + newest.clusterId() + ", shards "
-                        + newest.shards().keySet());
+                throw new CorruptIndexException(
+                        "the files are of cluster " + newest.clusterId() + ", shards " + newest.shards().keySet(),
+                        all.getLast());
             }
             names.add(all.getLast());
             names.addAll(newest.files());

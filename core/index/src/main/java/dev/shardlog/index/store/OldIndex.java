@@ -57,7 +57,7 @@ final class OldIndex {
     Collection<String> filesOf(String clusterId, List<Integer> shards) throws IOException {
         String owner = commit.getUserData().get("owner");
         if (!("shardlog index 1, cluster " + clusterId + ", shards " + shards).equals(owner)) {
-            throw new IOException("the files are of " + owner);
+            throw new CorruptIndexException("the files are of " + owner, "the commit");
         }
         return commit.files(true);
     }

@@ -37,25 +37,22 @@ public final class Borrowing {
     private final CheckedFolder folder;
     private final Worker lane;
     private final Predicate<String> lineages;
-    private final boolean keepsOld;
 
     /**
+     * @param folder a staging one, since files that are unwanted or do not verify are deleted first
      * @param lineages those that the new copy may have
-     * @param keepsOld whether the folder has a checkpoint that must stay until the new one is whole
      */
     public Borrowing(
             SegmentExchange node,
             int partition,
             CheckedFolder folder,
             Worker lane,
-            Predicate<String> lineages,
-            boolean keepsOld) {
+            Predicate<String> lineages) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
         this.lane = lane;
         this.lineages = lineages;
-        this.keepsOld = keepsOld;
     }
 
     /** The other copies in this zone that are up. The leader comes last, since it has the most to do. */
@@ -94,7 +91,7 @@ public final class Borrowing {
                     if (!lineages.test(loan.lineage())) {
                         throw new Failure(Failure.Kind.CONFLICT, "its files are of another lineage");
                     }
-                    return lane.run(() -> keepsOld || number > 1 ? Done.DONE : keepOnly(held, loan))
+                    return lane.run(() -> number > 1 ? Done.DONE : keepOnly(held, loan))
                             .thenCompose(room -> copy(lender, loan))
                             .thenCompose(copied -> lane.run(() -> keepOnly(loan.files(), loan)))
                             .thenCompose(kept -> number < MOST_ROUNDS && node.loop.hasElapsed(beganNs, SHORT_ROUND)
