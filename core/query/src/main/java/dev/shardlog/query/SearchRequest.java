@@ -1,5 +1,7 @@
 package dev.shardlog.query;
 
+import java.util.stream.Stream;
+import dev.shardlog.query.model.Plan;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
@@ -62,8 +64,13 @@ record SearchRequest(
         List<SortOrder> sort = SortOrder.parse(mappings, json.path("sort"));
         AggregationParser parser = new AggregationParser(mappings);
         List<Aggregation> aggregations = parser.parseWithin(json, 0);
+        JsonNode queries = Plan.queriesOf(json, parser.filters());
+        List<String> columns = Stream.concat(
+                        parser.columns().stream(),
+                        sort.stream().map(level -> level.column().path()))
+                .toList();
         Search search = new Search(
-                scopes(mappings, json, parser.filters(), memory),
+                scopes(mappings, queries, memory),
                 sort,
                 json.has("search_after") ? after(sort, json.get("search_after"), from) : List.of(),
                 size == 0 ? 0 : from + size,
@@ -73,7 +80,7 @@ record SearchRequest(
                 aggregations,
                 false);
         return new SearchRequest(
-                search,
+                search.from(Plan.of(mappings, queries, columns)),
                 mappings.stream().map(Mapping::name).toList(),
                 from,
                 !track.isBoolean() || track.booleanValue(),
@@ -83,19 +90,16 @@ record SearchRequest(
 
     static Search parseCount(List<Mapping> mappings, JsonNode json, SearchMemory.Reservation memory) {
         Json.allow("count", json, "query");
-        return Search.counting(scopes(mappings, json, List.of(), memory));
+        JsonNode queries = Plan.queriesOf(json, List.of());
+        return Search.counting(scopes(mappings, queries, memory)).from(Plan.of(mappings, queries, List.of()));
     }
 
     private static List<Search.Scope> scopes(
-            List<Mapping> mappings, JsonNode json, List<JsonNode> filters, SearchMemory.Reservation memory) {
+            List<Mapping> mappings, JsonNode queries, SearchMemory.Reservation memory) {
         return mappings.stream()
                 .map(mapping -> {
                     QueryParser parser = new QueryParser(mapping);
-                    Search.Scope scope = new Search.Scope(
-                            mapping.index(),
-                            json.has("query") ? parser.parse(json.get("query")) : new Query.All(),
-                            json.has("post_filter") ? parser.parse(json.get("post_filter")) : null,
-                            filters.stream().map(parser::parse).toList());
+                    Search.Scope scope = Plan.scopeOf(parser, mapping.index(), queries);
                     // A pattern of fields makes many clauses of a few bytes.
                     memory.add(CLAUSE_BYTES * parser.clauses());
                     return scope;

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.model.Plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -38,7 +39,7 @@ public final class Searching {
     /** A request that has been sent before its state was confirmed. */
     private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
 
-    private record Plan<T>(View view, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+    private record Result<T>(View view, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     private interface Parser<T> {
         T apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
@@ -72,43 +73,47 @@ public final class Searching {
     public CompletableFuture<JsonReply> count(String indexes, SearchParameters parameters, byte[] body) {
         return replanning(
                 PLANS,
+                loop.nowNs(),
                 () -> new Run<>(indexes, parameters, body, SearchRequest::parseCount, search -> search)
-                        .answer(plan -> completedFuture(JsonReply.of(
+                        .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(
-                                        Json.object().put("count", SearchRequest.total(plan.parts())), plan.view())))));
+                                        Json.object().put("count", SearchRequest.total(result.parts())), result.view())))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
     public CompletableFuture<JsonReply> search(String indexes, SearchParameters parameters, byte[] body) {
         long startNs = loop.nowNs();
-        return replanning(PLANS, () -> search(indexes, parameters, body, startNs));
+        return replanning(PLANS, startNs, () -> search(indexes, parameters, body, startNs));
     }
 
-    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move. */
-    private static CompletableFuture<JsonReply> replanning(int plans, Supplier<CompletableFuture<JsonReply>> run) {
+    /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move, or a field get its type. */
+    private CompletableFuture<JsonReply> replanning(int plans, long startNs, Supplier<CompletableFuture<JsonReply>> run) {
         return run.get().exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
-            if (failure.kind() != Failure.Kind.GONE && !failure.label().equals(ReplicaSelector.MOVED)) {
+            boolean outdated = failure.kind() == Plan.OUTDATED;
+            if (!outdated
+                    && failure.kind() != Failure.Kind.GONE
+                    && !failure.label().equals(ReplicaSelector.MOVED)) {
                 throw failure;
             }
-            if (plans == 1) {
+            if (outdated ? loop.hasElapsed(startNs, ReplicaSelector.PATIENCE) : plans == 1) {
                 throw Failure.retryable(failure.getMessage());
             }
-            return replanning(plans - 1, run);
+            return replanning(outdated ? plans : plans - 1, startNs, run);
         });
     }
 
     private CompletableFuture<JsonReply> search(
             String indexes, SearchParameters parameters, byte[] body, long startNs) {
         Run<SearchRequest> run = new Run<>(indexes, parameters, body, SearchRequest::parse, SearchRequest::search);
-        return run.answer(plan -> {
-            Search search = plan.request().search();
-            return word(plan, plan.parts(), parameters, startNs)
+        return run.answer(result -> {
+            Search search = result.request().search();
+            return word(result, result.parts(), parameters, startNs)
                     .thenCompose(first -> first.last()
                             ? completedFuture(first)
-                            : scatter.search(plan.view().state(), search.thoroughly(), plan.caller())
-                                    .thenCompose(parts -> word(plan, parts, parameters, startNs))
+                            : scatter.search(result.view().state(), search.thoroughly(), result.caller())
+                                    .thenCompose(parts -> word(result, parts, parameters, startNs))
                                     .exceptionally(error -> {
                                         // If so many buckets pass a limit, the first answer stands, with its error
                                         // bounds.
@@ -124,22 +129,22 @@ public final class Searching {
     }
 
     private CompletableFuture<Answer> word(
-            Plan<SearchRequest> plan, List<IndexerMessages.Part> parts, SearchParameters parameters, long startNs) {
-        Search search = plan.request().search();
+            Result<SearchRequest> result, List<IndexerMessages.Part> parts, SearchParameters parameters, long startNs) {
+        Search search = result.request().search();
         long took = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs);
         return offload.run(workOf(search, parts), () -> {
             ObjectNode json = Json.object().put("took", took).put("timed_out", false);
-            SearchReply reply = new SearchReply(plan.caller().memory());
-            json.set("hits", plan.request().hits(parts, reply));
+            SearchReply reply = new SearchReply(result.caller().memory());
+            json.set("hits", result.request().hits(parts, reply));
             AggregationMerger merger =
-                    new AggregationMerger(parameters.typedKeys(), plan.caller().memory());
+                    new AggregationMerger(parameters.typedKeys(), result.caller().memory());
             if (!search.aggregations().isEmpty()) {
                 merger.write(
                         json.putObject("aggregations"),
                         search.aggregations(),
                         parts.stream().map(IndexerMessages.Part::aggregations).toList());
             }
-            return new Answer(reply.write(withShards(json, plan.view())), !merger.isImprovable());
+            return new Answer(reply.write(withShards(json, result.view())), !merger.isImprovable());
         });
     }
 
@@ -182,11 +187,11 @@ public final class Searching {
             this.searchOf = searchOf;
         }
 
-        CompletableFuture<JsonReply> answer(Function<Plan<T>, CompletableFuture<JsonReply>> word) {
+        CompletableFuture<JsonReply> answer(Function<Result<T>, CompletableFuture<JsonReply>> word) {
             return start().thenCompose(word).whenComplete((reply, error) -> reserved.close());
         }
 
-        private CompletableFuture<Plan<T>> start() {
+        private CompletableFuture<Result<T>> start() {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
                 CompletableFuture<View> confirmed = access.view(names);
@@ -198,7 +203,7 @@ public final class Searching {
                             guessesHold && guess != null && guess.indexes().equals(indexes)
                                     ? guess.found()
                                     : find(view.state(), indexes);
-                    return answer.thenApply(found -> new Plan<>(view, found.request(), found.caller(), found.parts()));
+                    return answer.thenApply(found -> new Result<>(view, found.request(), found.caller(), found.parts()));
                 });
             });
         }

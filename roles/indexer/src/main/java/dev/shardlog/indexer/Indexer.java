@@ -86,6 +86,7 @@ public final class Indexer {
         this.presence = presence;
         this.hosted = new HostedPartitions(around);
         this.searches = new Searches(
+                around,
                 new SearchWorkers(loop, tuning.searchLanes(), () -> behind),
                 new SearchMemory(tuning.searchBytes()),
                 tuning.cacheBytes() - tuning.pageBytes());

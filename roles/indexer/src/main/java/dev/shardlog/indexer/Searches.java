@@ -1,5 +1,10 @@
 package dev.shardlog.indexer;
 
+import org.jspecify.annotations.Nullable;
+import dev.shardlog.query.model.Statistics;
+import dev.shardlog.query.model.Search;
+import dev.shardlog.query.model.Plan;
+import static java.util.Objects.requireNonNullElse;
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
@@ -32,11 +37,13 @@ final class Searches {
         T run(List<View> partitions, Budget budget) throws IOException;
     }
 
+    private final IndexerContext around;
     private final SearchWorkers lanes;
     private final Finder finder;
     private final SearchMemory memory;
 
-    Searches(SearchWorkers lanes, SearchMemory memory, long cacheBytes) {
+    Searches(IndexerContext around, SearchWorkers lanes, SearchMemory memory, long cacheBytes) {
+        this.around = around;
         this.memory = memory;
         this.lanes = lanes;
         this.finder = new Finder(
@@ -46,7 +53,7 @@ final class Searches {
     /** @param replicas gives them once they can answer */
     CompletableFuture<IndexerMessages.Surveyed> survey(
             IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, asked.search(), budget))
+        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, requireNonNullElse(updated(asked.search()), asked.search()), budget))
                 .thenApply(counted -> new IndexerMessages.Surveyed(
                         counted, lanes.loadOf(asked.asker().token())));
     }
@@ -56,9 +63,29 @@ final class Searches {
         return run(
                         asked.asker(),
                         replicas,
-                        (views, budget) -> finder.search(views, asked.search(), asked.statistics(), budget))
+                        (views, budget) -> find(views, asked, budget))
                 .thenApply(found -> new IndexerMessages.Searched(
                         found, lanes.loadOf(asked.asker().token())));
+    }
+
+    private IndexerMessages.Parts find(List<View> views, IndexerMessages.SearchPartitions asked, Budget budget)
+            throws IOException {
+        Search updated = updated(asked.search());
+        Statistics counted = asked.statistics();
+        if (updated == null) {
+            return finder.search(views, asked.search(), counted, budget);
+        }
+        // The survey may have come before the new fields.
+        return finder.search(
+                views, updated, counted == null ? null : counted.orElse(finder.survey(views, updated, budget)), budget);
+    }
+
+    /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
+    private @Nullable Search updated(Search search) {
+        Plan plan = search.plan();
+        return plan == null
+                ? null
+                : plan.update(search, around.mappings(), around.metadata().state());
     }
 
     private <T> CompletableFuture<T> run(

@@ -77,6 +77,13 @@ public final class Mappings {
         return new Mapping(mapping.index(), mapping.version(), fields);
     }
 
+    /** When a {@linkplain Mapping#searchable searchable} path got its present type, if it has one. */
+    public static long versionOfField(ClusterState state, String index, String path) {
+        String key = fieldPrefix(index) + path;
+        long own = Math.max(state.versionOf(key), state.versionOf(key + WIDENED));
+        return own > 0 ? own : state.versionOf(fieldPrefix(index) + Mapping.parentOf(path));
+    }
+
     /** Tells of a drop in the log, which a replica may read before it hears from the metadata. */
     public void noteDrop(String name, int generation) {
         dropped.merge(name, generation, Math::max);

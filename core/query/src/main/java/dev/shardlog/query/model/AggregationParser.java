@@ -30,6 +30,7 @@ public final class AggregationParser {
 
     private final List<Mapping> mappings;
     private final List<JsonNode> filters = new ArrayList<>();
+    private final List<String> columns = new ArrayList<>();
     private int aggregations;
 
     public AggregationParser(List<Mapping> mappings) {
@@ -39,6 +40,11 @@ public final class AggregationParser {
     /** The queries of the {@code filter} aggregations so far, which each index reads in its own way. */
     public List<JsonNode> filters() {
         return filters;
+    }
+
+    /** The paths that the aggregations so far read. */
+    public List<String> columns() {
+        return columns;
     }
 
     public List<Aggregation> parseWithin(JsonNode parent, int depth) {
@@ -218,7 +224,9 @@ public final class AggregationParser {
     }
 
     private Column columnOf(JsonNode body) {
-        return Column.find(mappings, Json.scalar("field", body.path("field")));
+        String path = Json.scalar("field", body.path("field"));
+        columns.add(path);
+        return Column.find(mappings, path);
     }
 
     private Column numbersOf(String kind, JsonNode body, boolean takesAnyNumber) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param source null for none
  * @param thorough whether {@code terms} aggregations should return far more buckets than are shown
  * @param sources how many of the first hits need their sources. The others' may be left empty
+ * @param plan null if it was not parsed from a request
  */
 public record Search(
         List<Scope> scopes,
@@ -25,7 +26,8 @@ public record Search(
         @Nullable SourceFilter source,
         List<Aggregation> aggregations,
         boolean thorough,
-        int sources) {
+        int sources,
+        @Nullable Plan plan) {
     /** With the sources of all its hits. */
     public Search(
             List<Scope> scopes,
@@ -37,7 +39,7 @@ public record Search(
             @Nullable SourceFilter source,
             List<Aggregation> aggregations,
             boolean thorough) {
-        this(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, top);
+        this(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, top, null);
     }
 
     /**
@@ -75,10 +77,20 @@ public record Search(
 
     public Search withTop(int hits, int withSources) {
         return new Search(
-                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, withSources);
+                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, withSources, plan);
+    }
+
+    public Search from(Plan parsed) {
+        return new Search(
+                scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, sources, parsed);
+    }
+
+    Search withScopes(List<Scope> others) {
+        return new Search(
+                others, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, sources, plan);
     }
 
     public Search thoroughly() {
-        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true);
+        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, top, plan);
     }
 }

@@ -56,6 +56,17 @@ public record Statistics(
         return sum;
     }
 
+    /** These, and the others' for the fields and words that these know nothing of. */
+    public Statistics orElse(Statistics others) {
+        Statistics both = empty();
+        for (Statistics part : List.of(others, this)) {
+            both.sizes.putAll(part.sizes);
+            both.frequencies.putAll(part.frequencies);
+            both.spellings.putAll(part.spellings);
+        }
+        return both;
+    }
+
     /** About what one term's figure takes on the heap. */
     public static long bytesOf(String term) {
         return 128 + 2L * term.length();

@@ -1,0 +1,115 @@
+package dev.shardlog.indexer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.protocol.Write;
+import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.SearchParameters;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The mapping grows between the planning of a search and its running. */
+class GrowingMappingTest {
+    private static final int PRODUCTS = 20;
+
+    private final Rig rig = new Rig(1, 4, 2, 1, 2).startAll();
+    private int fields;
+
+    @BeforeEach
+    void load() {
+        IntStream.range(0, PRODUCTS)
+                .forEach(n -> rig.append(Write.upsert("shop", "p" + n, "{\"title\":\"oak desk\",\"price\":10}")));
+        rig.refresh("shop");
+    }
+
+    /** Changes every product while the search is on its way to the indexers. */
+    private JsonNode overtaken(String search, String change) {
+        Wires.Rule held = rig.world.wires().hold(message -> message.from().equals("gateway"));
+        CompletableFuture<JsonReply> reply =
+                rig.client.searching().search("shop", SearchParameters.NONE, search.getBytes(UTF_8));
+        rig.world.runFor(Duration.ofMillis(20));
+        IntStream.range(0, PRODUCTS).forEach(n -> rig.append(Write.set("shop", "p" + n, change)));
+        rig.world.runFor(Duration.ofSeconds(2));
+        assertThat(reply).isNotDone();
+        held.lift();
+        return rig.await(reply);
+    }
+
+    private static int total(JsonNode reply) {
+        return reply.at("/hits/total/value").intValue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"query", "post_filter"})
+    void aFilterFindsPricesThatGetTheirFirstCents(String place) {
+        assertThat(total(overtaken("{\"" + place + "\":{\"range\":{\"price\":{\"gte\":5}}}}", "{\"price\":9.99}")))
+                .isEqualTo(PRODUCTS);
+    }
+
+    @Test
+    void soDoAggregations() {
+        JsonNode reply = overtaken("""
+                {"aggs": {"prices": {"stats": {"field": "price"}},
+                          "dear": {"filter": {"range": {"price": {"gte": 5}}}}}}""", "{\"price\":9.5}");
+        assertThat(reply.at("/aggregations/prices/sum").doubleValue()).isEqualTo(9.5 * PRODUCTS);
+        assertThat(reply.at("/aggregations/dear/doc_count").intValue()).isEqualTo(PRODUCTS);
+    }
+
+    @Test
+    void andSorts() {
+        assertThat(overtaken("{\"sort\":[\"price\"]}", "{\"price\":9.5}")
+                        .at("/hits/hits/0/sort/0")
+                        .doubleValue())
+                .isEqualTo(9.5);
+    }
+
+    @Test
+    void aFacetCountsANewMultiField() {
+        JsonNode reply =
+                overtaken("{\"aggs\":{\"b\":{\"terms\":{\"field\":\"brand.keyword\"}}}}", "{\"brand\":\"Acme\"}");
+        assertThat(reply.at("/aggregations/b/buckets/0/doc_count").intValue()).isEqualTo(PRODUCTS);
+    }
+
+    @Test
+    void anExclusionHeedsANewField() {
+        assertThat(total(overtaken(
+                        "{\"query\":{\"bool\":{\"must_not\":{\"term\":{\"recalled\":true}}}}}", "{\"recalled\":true}")))
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"\\ud800\"", "1e999999999", "1.50"})
+    void oddValuesAreParsedAgainAsTheyWere(String value) {
+        String search = "{\"query\":{\"bool\":{\"must_not\":{\"term\":{\"code.keyword\":" + value + "}}}}}";
+        assertThat(total(overtaken(search, "{\"code\":\"1.50\"}"))).isEqualTo(total(rig.search("shop", search)));
+    }
+
+    @Test
+    void aSearchOfAllFieldsEndsThoughEachRoundMeetsNewOnes() {
+        addFields();
+        String search = "{\"query\":{\"multi_match\":{\"query\":\"oka\",\"fuzziness\":1}},\"sort\":[\"_score\",\"price\"]}";
+        CompletableFuture<JsonReply> reply =
+                rig.client.searching().search("shop", SearchParameters.NONE, search.getBytes(UTF_8));
+        for (int round = 0; round < 4 && !reply.isDone(); round++) {
+            Wires.Rule held = rig.world.wires().hold(message -> message.from().equals("gateway"));
+            rig.world.runFor(Duration.ofMillis(700));
+            held.lift();
+            rig.world.runFor(Duration.ofNanos(1));
+        }
+        assertThat(reply).isDone();
+        assertThat(total(rig.await(reply))).isEqualTo(PRODUCTS);
+    }
+
+    private void addFields() {
+        rig.append(Write.set("shop", "p0", "{\"title\":\"desk\",\"f" + fields++ + "\":\"oak\"}"));
+        rig.world.after(Duration.ofMillis(50), this::addFields);
+    }
+}
