@@ -45,7 +45,7 @@ def query_of(parameters):
 
 
 def item_of(status, body):
-    kept = {key: body[key] for key in ("_index", "_id", "_version", "_seq_no", "result", "unconfirmed") if key in body}
+    kept = {key: body[key] for key in ("_index", "_id", "_version", "_seq_no", "result") if key in body}
     if "error" in body:
         kept["error"] = body["error"].get("type")
         if durable := re.search(r"durable at position (\d+) of shard (\d+)", body["error"].get("reason", "")):
@@ -167,7 +167,7 @@ class Clients:
         """With `refresh` on the write, only its own document has to be fresh."""
         op = self.new_write([action], keyed=False, refresh=True)
         item = self.try_write(op)[0]
-        if item["status"] in (200, 201) and not item.get("unconfirmed"):
+        if item["status"] in (200, 201):
             self._search(action["index"], None, {action["id"]: item["_seq_no"]})
 
     def _search(self, index, refreshed_at, written=None):
@@ -178,7 +178,7 @@ class Clients:
             index=index,
             refreshed_at=refreshed_at,
             written=written or {},
-            **brief(result, hits=hits, unconfirmed=result["body"].get("unconfirmed", False)),
+            **brief(result, hits=hits),
         )
 
     def read(self, reader, shard, start, wait="0s", limit=2000, registration=None):

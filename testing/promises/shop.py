@@ -118,5 +118,5 @@ class Shop:
             order=order,
             size=size,
             faceted=list(body.get("aggs", [])),
-            **brief(result, hits=hits, total=found.get("total"), facets=facets, unconfirmed="unconfirmed" in answer),
+            **brief(result, hits=hits, total=found.get("total"), facets=facets),
         )

@@ -100,9 +100,8 @@ def check_reads(run):
         run.require(search["status"] in (200, *TRANSIENT), "true answers", lambda: f"{search}")
         if search["status"] == 200:
             run.counts["searches"] += 1
-            run.counts["searches that said unconfirmed"] += search["unconfirmed"]
-            since = -inf if search["unconfirmed"] or search["written"] else search["refreshed_at"]
-            for id_, position in ({} if search["unconfirmed"] else search["written"]).items():
+            since = -inf if search["written"] else search["refreshed_at"]
+            for id_, position in search["written"].items():
                 run.counts["searches after a write with refresh"] += 1
                 later = [
                     state and state[2] for place, state in run.timelines[search["index"], id_] if place[1] >= position

@@ -7,7 +7,6 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
 import dev.shardlog.documents.mapping.Names;
-import dev.shardlog.query.Searching.View;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -21,7 +20,6 @@ import java.util.function.Supplier;
 /** What the clients of this package share: the metadata and the shards' tails, with one rule for retries. */
 final class Access {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
-    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
 
     final Loop loop;
     final Metadata metadata;
@@ -56,22 +54,12 @@ final class Access {
                 : completedFuture(state);
     }
 
-    /**
-     * The state to search a list of names by. An outage of the metadata stops no search of indexes, which falls back on
-     * the latest state that this node has. An alias may have been swapped since, so its search waits.
-     */
-    CompletableFuture<View> view(String expression) {
-        return view().thenCompose(view -> view.confirmed() || !Names.mayNameAlias(view.state(), expression)
-                ? completedFuture(view)
-                : read(state -> new View(state, true)));
-    }
-
-    private CompletableFuture<View> view() {
-        if (!metadata.reachable()) {
-            return completedFuture(new View(metadata.state(), false));
-        }
-        return loop.within(SYNC_PATIENCE, "reading the metadata", metadata.sync())
-                .handle((state, error) -> new View(metadata.state(), error == null));
+    /** The state to search by. Only the metadata knows the last refresh, so without it no search can be known to be right. */
+    CompletableFuture<ClusterState> confirmed() {
+        return persist(metadata::sync).exceptionally(error -> {
+            throw Failure.retryable("a search needs the metadata, to know that it misses no refresh: "
+                    + Failure.of(error).getMessage());
+        });
     }
 
     /** Answers from a confirmed state, and tries again while that fails transiently. */

@@ -34,6 +34,9 @@ final class ReplicaSelector {
     /** The label of a transient failure that the same request can avoid by going by the newer layout. */
     static final String MOVED = "replicas_moved";
 
+    /** How long the answer of a replica that may be up to date is awaited, before one that lags will do. */
+    private static final Duration FRESH_PATIENCE = Duration.ofSeconds(2);
+
     private static final Duration SHUN = Duration.ofMillis(500);
     private static final int FAILURES_TO_SHUN = 2;
     private static final int REQUESTS_PER_HEDGE = 10;
@@ -49,7 +52,7 @@ final class ReplicaSelector {
 
     private static final long NOTICEABLE_NS = Duration.ofMillis(2).toNanos();
 
-    /** Makes the request; {@code again} is true once this replica has refused it and the others have been asked. */
+    /** Makes the request; {@code again} is true once this replica has refused it, and the others have too or are long silent. */
     interface Question<R> {
         Request<R> ask(boolean again);
     }
@@ -160,7 +163,8 @@ final class ReplicaSelector {
         private final List<String> order;
         private final Question<R> question;
         private final Layout planned;
-        private int open;
+        private final long startNs = loop.nowNs();
+        private final List<String> open = new ArrayList<>(2);
 
         /** A transient failure that asking these replicas again would not mend. */
         @Nullable
@@ -177,20 +181,26 @@ final class ReplicaSelector {
             if (again && haveMoved(order, planned)) {
                 return failedFuture(end(moved(order)));
             }
-            open++;
-            return send(name, question, again).handle((answer, error) -> {
-                open--;
+            boolean lastResort = again && (loop.hasElapsed(startNs, FRESH_PATIENCE) || open.stream().noneMatch(this::isUp));
+            open.add(name);
+            return send(name, question, lastResort).handle((answer, error) -> {
+                open.remove(name);
                 if (error == null) {
                     return answer;
                 }
                 Failure failure = Failure.of(error);
-                throw Load.isRefusal(failure) && open == 0 && (again || excess(order) > 0) ? end(failure) : failure;
+                throw Load.isRefusal(failure) && open.isEmpty() && (again || excess(order) > 0) ? end(failure) : failure;
             });
         }
 
         @Override
         public boolean isBusy(String name) {
             return loadOf(name).load(loop.nowNs()).backlog() > 1;
+        }
+
+        private boolean isUp(String name) {
+            Member member = access.metadata.state().members().get(name);
+            return member != null && member.up();
         }
 
         /** A hedge ends only on a failure that is not transient. */

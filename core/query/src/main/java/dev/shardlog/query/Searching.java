@@ -30,16 +30,13 @@ public final class Searching {
 
     private static final int PLANS = 3;
 
-    /** A state of the metadata, and whether it is known to reflect all that happened before the request. */
-    record View(ClusterState state, boolean confirmed) {}
-
     /** A request, as parsed for these indexes, and what the indexers found for it. */
     private record Found<T>(T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     /** A request that has been sent before its state was confirmed. */
     private record Guess<T>(List<Mapping> indexes, CompletableFuture<Found<T>> found) {}
 
-    private record Result<T>(View view, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
+    private record Result<T>(ClusterState state, T request, Scatter.Caller caller, List<IndexerMessages.Part> parts) {}
 
     private interface Parser<T> {
         T apply(List<Mapping> indexes, JsonNode body, SearchMemory.Reservation memory);
@@ -78,7 +75,7 @@ public final class Searching {
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(
-                                        Json.object().put("count", SearchRequest.total(result.parts())), result.view())))));
+                                        Json.object().put("count", SearchRequest.total(result.parts())), result.state())))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
@@ -112,7 +109,7 @@ public final class Searching {
             return word(result, result.parts(), parameters, startNs)
                     .thenCompose(first -> first.last()
                             ? completedFuture(first)
-                            : scatter.search(result.view().state(), search.thoroughly(), result.caller())
+                            : scatter.search(result.state(), search.thoroughly(), result.caller())
                                     .thenCompose(parts -> word(result, parts, parameters, startNs))
                                     .exceptionally(error -> {
                                         // If so many buckets pass a limit, the first answer stands, with its error
@@ -144,7 +141,7 @@ public final class Searching {
                         search.aggregations(),
                         parts.stream().map(IndexerMessages.Part::aggregations).toList());
             }
-            return new Answer(reply.write(withShards(json, result.view())), !merger.isImprovable());
+            return new Answer(reply.write(withShards(json, result.state())), !merger.isImprovable());
         });
     }
 
@@ -162,9 +159,9 @@ public final class Searching {
         return work;
     }
 
-    private static ObjectNode withShards(ObjectNode json, View view) {
-        SearchClient.putShards(json, view.state()).put("skipped", 0);
-        return view.confirmed() ? json : json.put("unconfirmed", true);
+    private static ObjectNode withShards(ObjectNode json, ClusterState state) {
+        SearchClient.putShards(json, state).put("skipped", 0);
+        return json;
     }
 
     /**
@@ -194,16 +191,16 @@ public final class Searching {
         private CompletableFuture<Result<T>> start() {
             return access.begin().thenCompose(known -> {
                 scatter.admit(known, parameters.token());
-                CompletableFuture<View> confirmed = access.view(names);
+                CompletableFuture<ClusterState> confirmed = access.confirmed();
                 Guess<T> guess = guessesHold ? guess(known) : null;
-                return confirmed.thenCompose(view -> {
-                    guessesHold = Scatter.isAlike(known, view.state());
-                    List<Mapping> indexes = access.mappings.resolveAll(view.state(), names);
+                return confirmed.thenCompose(state -> {
+                    guessesHold = Scatter.isAlike(known, state);
+                    List<Mapping> indexes = access.mappings.resolveAll(state, names);
                     CompletableFuture<Found<T>> answer =
                             guessesHold && guess != null && guess.indexes().equals(indexes)
                                     ? guess.found()
-                                    : find(view.state(), indexes);
-                    return answer.thenApply(found -> new Result<>(view, found.request(), found.caller(), found.parts()));
+                                    : find(state, indexes);
+                    return answer.thenApply(found -> new Result<>(state, found.request(), found.caller(), found.parts()));
                 });
             });
         }

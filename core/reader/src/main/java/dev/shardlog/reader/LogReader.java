@@ -45,7 +45,11 @@ public final class LogReader implements TailSource {
     /** A writer's memory is unlikely to reach back further than this many segments. */
     private static final int RECENT_SEGMENTS = 2;
 
-    private record Read(Fetch.Cursor cursor, long deadlineNs, CompletableFuture<Page> page) {}
+    private record Read(Fetch.Cursor cursor, long deadlineNs, CompletableFuture<Page> page) {
+        void endEmpty() {
+            page.complete(new Page(cursor.from(), List.of(), null));
+        }
+    }
 
     private final Loop loop;
     private final Network network;
@@ -70,7 +74,8 @@ public final class LogReader implements TailSource {
      * Returns released writes from {@code from} on, or an empty page if there are none after {@code wait}. It fails with
      * {@code GONE} below the head, and transiently while the writes cannot be reached. It never skips.
      *
-     * @param labelled whether the page must name its segment; such a read also waits for a link in flight
+     * @param labelled whether the page must name its segment; such a read also waits for a link in flight, and is empty only
+     *     if its writer is confirmed to own the shard still
      */
     public CompletableFuture<Page> read(int shard, long from, int maxBytes, Duration wait, boolean labelled) {
         Read read = new Read(
@@ -202,14 +207,41 @@ public final class LogReader implements TailSource {
             handled.set(cursor);
             readBackend(reads.get(cursor), null);
         }
+        List<Read> ending = new ArrayList<>();
         for (int cursor = handled.nextClearBit(0); cursor < reads.size(); cursor = handled.nextClearBit(cursor + 1)) {
             Read read = reads.get(cursor);
-            if (loop.nowNs() - read.deadlineNs() >= 0) {
-                read.page().complete(new Page(read.cursor().from(), List.of(), null));
-            } else {
+            if (loop.nowNs() - read.deadlineNs() < 0) {
                 enqueue(read);
+            } else if (read.cursor().labelled()) {
+                ending.add(read);
+            } else {
+                read.endEmpty();
             }
         }
+        if (!ending.isEmpty()) {
+            endIfConfirmed(ending);
+        }
+    }
+
+    /** A writer that was deposed unawares would go on saying that the log ends where it left it. */
+    private void endIfConfirmed(List<Read> reads) {
+        List<Integer> shards =
+                reads.stream().map(read -> read.cursor().shard()).distinct().toList();
+        loop.detach(tails(shards).thenAccept(tails -> {
+            for (Read read : reads) {
+                int shard = read.cursor().shard();
+                Long tail = tails.get(shard);
+                if (tail != null && tail <= read.cursor().from()) {
+                    read.endEmpty();
+                } else if (loop.hasElapsed(read.deadlineNs(), GRACE)) {
+                    read.page()
+                            .completeExceptionally(Failure.retryable("shard " + shard
+                                    + " may have more records: the metadata has not confirmed that its writer owns it still"));
+                } else {
+                    loop.schedule(RETRY_PAUSE, () -> enqueue(read));
+                }
+            }
+        }));
     }
 
     private void take(Read read, Fetch.Slice slice) {

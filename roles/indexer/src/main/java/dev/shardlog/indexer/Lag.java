@@ -31,40 +31,64 @@ final class Lag {
     /** Whether it has come close to the tail since it opened. */
     private boolean settled;
 
+    private long updatedNs;
+
+    /** Whether the node has stood still since the tails that it last reached were asked for. */
+    private boolean woken;
+
     Lag(Loop loop, LogSource log, List<Integer> shards) {
         this.loop = loop;
         this.log = log;
         this.shards = shards;
         this.probedNs = loop.nowNs();
+        this.updatedNs = probedNs;
     }
 
     void update(long[] searchable) {
+        if (loop.hasElapsed(updatedNs, TOLERATED)) {
+            woken = true;
+            probe();
+        }
+        updatedNs = loop.nowNs();
         if (probing && tails.size() == shards.size()) {
             long[] wanted = shards.stream().mapToLong(tails::get).toArray();
             probing = !Positions.reach(searchable, wanted);
             if (!probing) {
                 caughtUp = true;
+                woken = false;
                 lastMillis = TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - probedNs);
                 settled |= lastMillis <= TOLERATED.toMillis() / 2;
             }
         }
         if (!probing && loop.hasElapsed(probedNs, PROBE_PERIOD)) {
-            probing = true;
-            probedNs = loop.nowNs();
-            tails.clear();
+            probe();
         }
         if (!asking && tails.size() < shards.size()) {
             asking = true;
+            long forProbeNs = probedNs;
             loop.when(
                     log.tails(shards.stream()
                             .filter(shard -> !tails.containsKey(shard))
                             .toList()),
                     found -> {
                         asking = false;
-                        tails.putAll(found);
+                        if (probedNs == forProbeNs) {
+                            tails.putAll(found);
+                        }
                     },
                     failure -> asking = false);
         }
+    }
+
+    private void probe() {
+        probing = true;
+        probedNs = loop.nowNs();
+        tails.clear();
+    }
+
+    /** Whether the node has been paused for long, and some write that was acknowledged meanwhile may not be searchable yet. */
+    boolean hasSlept() {
+        return woken || loop.hasElapsed(updatedNs, TOLERATED);
     }
 
     /** Whether every write that was acknowledged before the replica opened is searchable. */
@@ -73,7 +97,7 @@ final class Lag {
     }
 
     boolean isLagging() {
-        return !settled || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
+        return !settled || hasSlept() || Math.max(lastMillis, millis()) > TOLERATED.toMillis();
     }
 
     /** Whether it is well on the way to lagging, for want of writes that it knows of. */

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -181,15 +183,45 @@ class FreshnessTest {
     }
 
     @Test
-    void searchesGoOnUnconfirmedWithoutTheMetadata() {
-        assertThat(rig.search("shop", "").has("unconfirmed")).isFalse();
-        rig.cutFromMetadata.addAll(List.of("gateway", "indexer-1", "indexer-2"));
+    void aGatewayThatMayHaveMissedARefreshRefusesSearches() {
+        rig.cutFromMetadata.add("gateway");
+        rig.cutFromLog.addAll(List.of("indexer-1", "indexer-2"));
         rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
-        rig.world.runFor(Duration.ofSeconds(1));
-        JsonNode reply = rig.search("shop", "");
-        assertThat(reply.get("unconfirmed").booleanValue()).isTrue();
-        assertThat(reply.at("/hits/total/value").intValue()).isEqualTo(2);
-        assertThatThrownBy(() -> rig.refresh("shop")).isInstanceOf(Failure.class);
+        long[] tails = rig.log.stream().mapToLong(List::size).toArray();
+        rig.commit(Command.Put.replacing(rig.state, "refreshed", Wire.encode(tails)));
+        assertThatThrownBy(() -> rig.count("shop", ALL))
+                .hasMessageContaining("metadata")
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.isTransient()).isTrue());
+
+        rig.cutFromLog.clear();
+        rig.world.after(Duration.ofSeconds(3), rig.cutFromMetadata::clear);
+        assertThat(rig.count("shop", ALL)).isEqualTo(2);
+    }
+
+    /** The pause begins at each point of the replica's own measurement. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 400, 600, 800, 1000})
+    void aReplicaThatWakesAnswersNothingFromBeforeItsPause(int millis) {
+        rig.world.runFor(Duration.ofMillis(millis));
+        rig.nodes.get("indexer-2").pause();
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        rig.world.runFor(Duration.ofSeconds(20));
+        rig.nodes.get("indexer-1").kill();
+        rig.cutFromLog.add("indexer-2");
+        rig.nodes.get("indexer-2").resume();
+        rig.world.after(Duration.ofSeconds(5), rig.cutFromLog::clear);
+        assertThat(rig.count("shop", ALL)).isEqualTo(2);
+    }
+
+    @Test
+    void aReplicaThatLagsDoesNotAnswerForOneThatIsOnlySlow() {
+        rig.cutFromLog.add("indexer-1");
+        rig.append(Write.upsert("shop", "b", "{\"n\":2}"));
+        rig.world.runFor(Duration.ofSeconds(20));
+        Wires.Rule slow = rig.world.wires().hold(message -> message.from().equals("indexer-2"));
+        rig.world.after(Duration.ofMillis(1500), slow::lift);
+        assertThat(rig.count("shop", ALL)).isEqualTo(2);
     }
 
     @Test

@@ -52,10 +52,6 @@ final class ApiHistory {
         return new Moment(List.copyOf(acked), generation);
     }
 
-    Moment beginning() {
-        return new Moment(Collections.nCopies(acked.size(), 0L), 0);
-    }
-
     /** Call it when the write is first sent. */
     long newWrite() {
         generations.add(generation);

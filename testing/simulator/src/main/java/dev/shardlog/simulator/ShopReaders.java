@@ -51,12 +51,9 @@ final class ShopReaders {
             }
             http.send("POST /" + index + "/_search", "{\"size\":10000}", answer -> {
                 if (answer.isOk() || isDeleted(index, answer)) {
-                    // An answer that admits to no word from the metadata may be old, but must still be one that was
-                    // true.
-                    boolean unconfirmed = answer.json().path("unconfirmed").asBoolean(false);
                     ledger.read(
                             answer,
-                            unconfirmed ? ledger.beginning() : began,
+                            began,
                             index,
                             null,
                             numbers(answer.json().at("/hits/hits").valueStream()));

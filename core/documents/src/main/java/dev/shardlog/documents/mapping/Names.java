@@ -169,14 +169,6 @@ public final class Names {
         return indexes;
     }
 
-    /** Whether a list has a name that is no index, or a pattern that matches an alias. */
-    public static boolean mayNameAlias(ClusterState state, String expression) {
-        return parts(expression).stream()
-                .anyMatch(part -> part.contains("*")
-                        ? all(state).stream().anyMatch(name -> matches(part, name) && isAlias(state, name))
-                        : !isIndex(state, part));
-    }
-
     /** The names and patterns of a list, checked. */
     public static List<String> parts(String expression) {
         List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", -1));

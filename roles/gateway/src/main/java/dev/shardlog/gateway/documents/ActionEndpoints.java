@@ -192,8 +192,8 @@ public final class ActionEndpoints {
                         .thenCompose(confirmed -> {
                             DocumentJson.Context context = new DocumentJson.Context(
                                     metadata.state().layout().replicasOf(0).size(),
-                                    refresh.isEmpty() || refresh.equals("true"),
-                                    !confirmed);
+                                    refresh.isEmpty() || refresh.equals("true"));
+                            request.items().forEach(item -> item.unrefreshed = !confirmed);
                             return offload.run(
                                     (long) ITEM_BYTES * request.items().size(),
                                     () -> render.apply(request.items(), context));

@@ -27,9 +27,8 @@ final class DocumentJson {
      *
      * @param copies how many replicas a shard has
      * @param forced whether the request had {@code refresh=true}
-     * @param unconfirmed whether it asked for a refresh that could not be stored
      */
-    record Context(int copies, boolean forced, boolean unconfirmed) {}
+    record Context(int copies, boolean forced) {}
 
     private DocumentJson() {}
 
@@ -37,17 +36,13 @@ final class DocumentJson {
         ApiError error = item.error();
         return error != null
                 ? Replies.error(error)
-                : reply(status(item), ITEM_BYTES, out -> {
-                    result(item, context, out);
-                    putUnconfirmed(context, out);
-                });
+                : reply(status(item), ITEM_BYTES, out -> result(item, context, out));
     }
 
     static Reply bulk(List<Item> items, Context context, long tookMillis) {
         return reply(200, ITEM_BYTES * items.size(), out -> {
             out.writeNumberProperty("took", tookMillis);
             out.writeBooleanProperty("errors", items.stream().anyMatch(item -> item.error() != null));
-            putUnconfirmed(context, out);
             out.writeArrayPropertyStart("items");
             for (Item item : items) {
                 out.writeStartObject().writeObjectPropertyStart(item.action.verb().label);
@@ -64,12 +59,6 @@ final class DocumentJson {
             }
             out.writeEndArray();
         });
-    }
-
-    private static void putUnconfirmed(Context context, JsonGenerator out) {
-        if (context.unconfirmed()) {
-            out.writeBooleanProperty("unconfirmed", true);
-        }
     }
 
     private static int status(Item item) {

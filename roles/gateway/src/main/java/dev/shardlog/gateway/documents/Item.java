@@ -30,6 +30,9 @@ final class Item {
 
     Outcome outcome = Outcome.FORGOTTEN;
 
+    /** Whether its request asked for a refresh that could not be stored. */
+    boolean unrefreshed;
+
     Item(Action action, boolean keyed) {
         this.keyed = keyed;
         this.action = action;
@@ -55,7 +58,10 @@ final class Item {
             return cause.kind() == Failure.Kind.UNKNOWN ? unknown(cause.getMessage()) : ApiError.of(cause);
         }
         return switch (outcome.kind()) {
-            case CREATED, UPDATED, DELETED, NOOP -> null;
+            case CREATED, UPDATED, DELETED, NOOP -> unrefreshed
+                    ? unknown("the write is applied, at position " + ack.position() + " of shard " + ack.shard()
+                            + ", but the metadata did not store its refresh in time, so a search may miss it")
+                    : null;
             case NOT_FOUND ->
                 action.verb() == Action.Verb.DELETE
                         ? null

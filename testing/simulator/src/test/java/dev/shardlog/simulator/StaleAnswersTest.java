@@ -1,0 +1,59 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.reader.LogReader;
+import dev.shardlog.reader.Page;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.Wires;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A node that does not hear the metadata gives a right answer or a refusal. */
+class StaleAnswersTest {
+    private static Page read(Scene scene, LogReader reader, long from) {
+        return scene.world.await(reader.read(0, from, 1 << 16, Duration.ofMillis(100), true));
+    }
+
+    @Test
+    void aDeposedWriterDoesNotSayThatTheLogEndsWhereItLeftIt() {
+        Scene scene = new Scene(2, "brokers");
+        scene.call(0).await();
+        scene.runMillis(6000);
+        String old = scene.owner(0);
+        LogReader reader = Clients.readerOn(scene.cluster.process(old));
+        assertThat(read(scene, reader, 1).isEmpty()).isTrue();
+        scene.cluster.node(old).pause();
+        Wires.Rule cut = scene.world
+                .wires()
+                .drop(message -> message.to().equals(old) && !message.from().equals(old));
+        scene.awaitTakeover(0, old);
+        long position = scene.call(0).await().position();
+        scene.cluster.node(old).resume();
+
+        assertThatThrownBy(() -> read(scene, reader, position))
+                .isInstanceOfSatisfying(
+                        Failure.class, it -> assertThat(it.isTransient()).isTrue());
+
+        cut.lift();
+        scene.runMillis(5000);
+        assertThat(read(scene, reader, position).next()).isEqualTo(position + 1);
+    }
+
+    @Test
+    void aWriteWhoseRefreshIsNotStoredIsNoSuccess() {
+        Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop/_doc/a?refresh=true", "{}");
+        scene.runMillis(1000);
+        scene.world.wires().drop(message -> message.to().startsWith("metadata"));
+
+        CompletableFuture<Http.Answer> put = new CompletableFuture<>();
+        http.send("PUT /shop/_doc/b?refresh=true", "{}", put::complete);
+        Http.Answer answer = scene.world.await(put);
+        assertThat(answer.status()).isEqualTo(500);
+        assertThat(answer.json().at("/error/reason").asString()).contains("is applied", "refresh");
+    }
+}
