@@ -25,9 +25,15 @@ final class FakeMetadata implements Metadata {
         this.node = node;
         node.every(FEED_PERIOD, () -> {
             if (reachable()) {
-                seen = rig.state;
+                hear();
             }
         });
+    }
+
+    private void hear() {
+        if (!rig.confirmedEarlier.contains(node.name())) {
+            seen = rig.state;
+        }
     }
 
     @Override
@@ -54,7 +60,7 @@ final class FakeMetadata implements Metadata {
             if (!reachable()) {
                 throw Failure.unknown("no leader answers");
             }
-            seen = rig.state;
+            hear();
             return seen;
         });
     }

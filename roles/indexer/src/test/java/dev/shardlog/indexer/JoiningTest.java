@@ -43,12 +43,12 @@ final class JoiningTest {
         buildOnePartition(rig);
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(100);
 
-        rig.cutFromMetadata.add("gateway");
+        rig.confirmedEarlier.add("gateway");
         rig.commit(new LayoutCommand.Rearrange(rig.state.layout().cutOver()));
         rig.world.runFor(Duration.ofSeconds(2));
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(100);
 
-        rig.cutFromMetadata.clear();
+        rig.confirmedEarlier.clear();
         rig.world.runFor(Duration.ofSeconds(10));
         rig.assertAgreesWithModel("shop");
         assertThat(rig.goneReads).isZero();

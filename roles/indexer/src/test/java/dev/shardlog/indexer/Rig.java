@@ -52,6 +52,10 @@ final class Rig {
     final SimBucket bucket;
     final List<List<LogRecord>> log = new ArrayList<>();
     final Set<String> cutFromMetadata = new HashSet<>();
+
+    /** These nodes' states stand still, as if their requests had been confirmed before the latest changes. */
+    final Set<String> confirmedEarlier = new HashSet<>();
+
     final Set<String> cutFromLog = new HashSet<>();
     final Map<String, Condition> conditions = new TreeMap<>();
     final Map<String, SimNode> nodes = new TreeMap<>();
