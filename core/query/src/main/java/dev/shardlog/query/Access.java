@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
-import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;

@@ -181,7 +181,9 @@ final class ReplicaSelector {
             if (again && haveMoved(order, planned)) {
                 return failedFuture(end(moved(order)));
             }
-            boolean lastResort = again && (loop.hasElapsed(startNs, FRESH_PATIENCE) || open.stream().noneMatch(this::isUp));
+            boolean lastResort = again
+                    && (loop.hasElapsed(startNs, FRESH_PATIENCE)
+                            || open.stream().noneMatch(this::isUp));
             open.add(name);
             return send(name, question, lastResort).handle((answer, error) -> {
                 open.remove(name);
@@ -189,7 +191,9 @@ final class ReplicaSelector {
                     return answer;
                 }
                 Failure failure = Failure.of(error);
-                throw Load.isRefusal(failure) && open.isEmpty() && (again || excess(order) > 0) ? end(failure) : failure;
+                throw Load.isRefusal(failure) && open.isEmpty() && (again || excess(order) > 0)
+                        ? end(failure)
+                        : failure;
             });
         }
 

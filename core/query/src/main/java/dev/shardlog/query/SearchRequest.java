@@ -1,7 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.stream.Stream;
-import dev.shardlog.query.model.Plan;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
@@ -9,7 +7,7 @@ import dev.shardlog.documents.writes.Document;
 import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.AggregationParser;
 import dev.shardlog.query.model.Key;
-import dev.shardlog.query.model.Query;
+import dev.shardlog.query.model.Plan;
 import dev.shardlog.query.model.QueryParser;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
@@ -18,6 +16,7 @@ import dev.shardlog.query.model.SourceFilter;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,12 +1,12 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.model.Plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.query.model.AggregationMerger;
+import dev.shardlog.query.model.Plan;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
@@ -75,7 +75,8 @@ public final class Searching {
                         .answer(result -> completedFuture(JsonReply.of(
                                 200,
                                 withShards(
-                                        Json.object().put("count", SearchRequest.total(result.parts())), result.state())))));
+                                        Json.object().put("count", SearchRequest.total(result.parts())),
+                                        result.state())))));
     }
 
     /** @param indexes a list of names, aliases and patterns */
@@ -85,7 +86,8 @@ public final class Searching {
     }
 
     /** An index may be deleted after a name was resolved to it, and the name may stand for another by then. Or replicas may move, or a field get its type. */
-    private CompletableFuture<JsonReply> replanning(int plans, long startNs, Supplier<CompletableFuture<JsonReply>> run) {
+    private CompletableFuture<JsonReply> replanning(
+            int plans, long startNs, Supplier<CompletableFuture<JsonReply>> run) {
         return run.get().exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
             boolean outdated = failure.kind() == Plan.OUTDATED;
@@ -133,8 +135,8 @@ public final class Searching {
             ObjectNode json = Json.object().put("took", took).put("timed_out", false);
             SearchReply reply = new SearchReply(result.caller().memory());
             json.set("hits", result.request().hits(parts, reply));
-            AggregationMerger merger =
-                    new AggregationMerger(parameters.typedKeys(), result.caller().memory());
+            AggregationMerger merger = new AggregationMerger(
+                    parameters.typedKeys(), result.caller().memory());
             if (!search.aggregations().isEmpty()) {
                 merger.write(
                         json.putObject("aggregations"),
@@ -200,7 +202,8 @@ public final class Searching {
                             guessesHold && guess != null && guess.indexes().equals(indexes)
                                     ? guess.found()
                                     : find(state, indexes);
-                    return answer.thenApply(found -> new Result<>(state, found.request(), found.caller(), found.parts()));
+                    return answer.thenApply(
+                            found -> new Result<>(state, found.request(), found.caller(), found.parts()));
                 });
             });
         }

@@ -235,8 +235,10 @@ public final class LogReader implements TailSource {
                     read.endEmpty();
                 } else if (loop.hasElapsed(read.deadlineNs(), GRACE)) {
                     read.page()
-                            .completeExceptionally(Failure.retryable("shard " + shard
-                                    + " may have more records: the metadata has not confirmed that its writer owns it still"));
+                            .completeExceptionally(
+                                    Failure.retryable(
+                                            "shard " + shard
+                                                    + " may have more records: the metadata has not confirmed that its writer owns it still"));
                 } else {
                     loop.schedule(RETRY_PAUSE, () -> enqueue(read));
                 }

@@ -1,7 +1,7 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.index.files.StagingFolder;
 import dev.shardlog.index.files.CheckedFolder;
+import dev.shardlog.index.files.StagingFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -61,8 +61,7 @@ final class Download {
     }
 
     private CompletableFuture<Done> fetch(CompletableFuture<List<SnapshotManifest.Entry>> wanted) {
-        return wanted
-                .thenCompose(missing -> new PackReader(objects, lane, missing, this::write).readAll())
+        return wanted.thenCompose(missing -> new PackReader(objects, lane, missing, this::write).readAll())
                 .exceptionallyCompose(error -> lane.run(() -> {
                     IOUtils.closeWhileHandlingException(out);
                     throw Failure.of(error);

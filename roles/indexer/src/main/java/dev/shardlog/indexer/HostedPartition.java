@@ -169,9 +169,10 @@ final class HostedPartition {
 
     private void noteProgress(Replica open) {
         if (open.lag().hasCaughtUp()) {
-            diskTrouble = Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
-                    ? null
-                    : diskTrouble;
+            diskTrouble =
+                    Arrays.equals(open.committed(), open.searchable()) || !Arrays.equals(open.committed(), openedAt)
+                            ? null
+                            : diskTrouble;
             return;
         }
         String why =

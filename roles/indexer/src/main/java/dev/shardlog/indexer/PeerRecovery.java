@@ -1,12 +1,10 @@
 package dev.shardlog.indexer;
 
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
-import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.CheckpointSummary;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.indexer.segments.Borrowing;
@@ -14,6 +12,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -74,9 +73,7 @@ final class PeerRecovery {
         if (snapshot == null || lenders.isEmpty() || !loop.hasElapsed(triedNs, PAUSE)) {
             return completedFuture(Optional.empty());
         }
-        return borrow(
-                        lenders,
-                        lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()))
+        return borrow(lenders, lineage -> lineage.equals(IndexStore.FROM_LOG) || lineage.equals(snapshot.lineage()))
                 .exceptionally(error -> Optional.empty())
                 .whenComplete((copied, error) -> triedNs = loop.nowNs());
     }

@@ -12,7 +12,6 @@ import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.io.IOException;
@@ -25,7 +24,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
@@ -212,8 +210,8 @@ final class Recovery {
         // The sync brings the type of every field that those newer files can hold.
         return around.metadata()
                 .sync()
-                .thenCompose(state -> onFiles(
-                                () -> Optional.of(commit(newer, open(verified(newer.files(), state), state, null))))
+                .thenCompose(state -> onFiles(() ->
+                                Optional.of(commit(newer, open(verified(newer.files(), state), state, null))))
                         .exceptionally(error -> {
                             LOG.warn(
                                     "a peer's files of partition {} do not open: {}",

@@ -95,7 +95,8 @@ class GrowingMappingTest {
     @Test
     void aSearchOfAllFieldsEndsThoughEachRoundMeetsNewOnes() {
         addFields();
-        String search = "{\"query\":{\"multi_match\":{\"query\":\"oka\",\"fuzziness\":1}},\"sort\":[\"_score\",\"price\"]}";
+        String search =
+                "{\"query\":{\"multi_match\":{\"query\":\"oka\",\"fuzziness\":1}},\"sort\":[\"_score\",\"price\"]}";
         CompletableFuture<JsonReply> reply =
                 rig.client.searching().search("shop", SearchParameters.NONE, search.getBytes(UTF_8));
         for (int round = 0; round < 4 && !reply.isDone(); round++) {

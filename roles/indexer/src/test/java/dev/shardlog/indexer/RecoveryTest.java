@@ -1,8 +1,8 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.indexer.segments.SegmentMessages;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.indexer.segments.SegmentMessages;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimBucket;
 import java.io.IOException;

@@ -1,19 +1,20 @@
 package dev.shardlog.index.store;
 
-import org.apache.lucene.index.IndexNotFoundException;
-import org.apache.lucene.index.IndexFormatTooNewException;
-import org.apache.lucene.index.IndexFormatTooOldException;
-import org.apache.lucene.index.CorruptIndexException;
-import java.nio.file.NoSuchFileException;
-import java.io.UncheckedIOException;
-import java.io.EOFException;
 import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.index.files.CheckedFolder;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexFormatTooNewException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.IndexNotFoundException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -63,7 +64,8 @@ public final class IndexFiles {
             if (!newest.clusterId().equals(clusterId)
                     || !newest.shards().keySet().equals(Set.copyOf(shards))) {
                 throw new CorruptIndexException(
-                        "the files are of cluster " + newest.clusterId() + ", shards " + newest.shards().keySet(),
+                        "the files are of cluster " + newest.clusterId() + ", shards "
+                                + newest.shards().keySet(),
                         all.getLast());
             }
             names.add(all.getLast());

@@ -58,10 +58,11 @@ final class Item {
             return cause.kind() == Failure.Kind.UNKNOWN ? unknown(cause.getMessage()) : ApiError.of(cause);
         }
         return switch (outcome.kind()) {
-            case CREATED, UPDATED, DELETED, NOOP -> unrefreshed
-                    ? unknown("the write is applied, at position " + ack.position() + " of shard " + ack.shard()
-                            + ", but the metadata did not store its refresh in time, so a search may miss it")
-                    : null;
+            case CREATED, UPDATED, DELETED, NOOP ->
+                unrefreshed
+                        ? unknown("the write is applied, at position " + ack.position() + " of shard " + ack.shard()
+                                + ", but the metadata did not store its refresh in time, so a search may miss it")
+                        : null;
             case NOT_FOUND ->
                 action.verb() == Action.Verb.DELETE
                         ? null

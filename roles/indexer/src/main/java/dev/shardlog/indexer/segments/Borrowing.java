@@ -43,11 +43,7 @@ public final class Borrowing {
      * @param lineages those that the new copy may have
      */
     public Borrowing(
-            SegmentExchange node,
-            int partition,
-            CheckedFolder folder,
-            Worker lane,
-            Predicate<String> lineages) {
+            SegmentExchange node, int partition, CheckedFolder folder, Worker lane, Predicate<String> lineages) {
         this.node = node;
         this.partition = partition;
         this.folder = folder;
