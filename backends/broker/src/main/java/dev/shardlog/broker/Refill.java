@@ -13,6 +13,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ final class Refill {
 
     private static final int READ_BYTES = 2 * BlockStore.SMALL_READ_BYTES;
 
+    private static final int HELD_BYTES = 32 << 20;
     private static final int MAX_NAMED = 16;
 
     private final BrokerPeers peers;
@@ -38,6 +40,7 @@ final class Refill {
     private final String self;
     private final BlockStore store;
     private final long bytesPerSecond;
+    private final MemoryQueue memory;
 
     /** In the order of their turns. One that fails goes to the back, so it holds up no other. */
     private final Map<SegmentId, Linked> wanted = new LinkedHashMap<>();
@@ -55,6 +58,7 @@ final class Refill {
         this.loop = peers.loop();
         this.self = self;
         this.store = store;
+        this.memory = new MemoryQueue(loop, HELD_BYTES);
         this.bytesPerSecond = bytesPerSecond;
     }
 
@@ -139,15 +143,17 @@ final class Refill {
                 .filter(holder -> !holder.name().equals(self))
                 .toList();
         Ranges.Span hole = anyOf(missing);
-        return peers.read(others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
-                .exceptionallyCompose(error -> segment.fate() instanceof Fate.Ended
-                        ? readWhatIsLeft(segment, Failure.of(error))
-                        : failedFuture(error))
-                .thenCompose(blocks -> {
-                    store.requireRoom(false);
-                    byte[] joined = Block.join(blocks);
-                    return store.write(joined, blocks).thenApply(done -> joined.length);
-                })
+        return memory.use(
+                        () -> peers.read(others, new ReadBlocks(id, hole.from(), hole.to(), READ_BYTES))
+                                .exceptionallyCompose(error -> segment.fate() instanceof Fate.Ended
+                                        ? readWhatIsLeft(segment, Failure.of(error))
+                                        : failedFuture(error)),
+                        Block::sizeOf,
+                        blocks -> {
+                            store.requireRoom(false);
+                            byte[] joined = Block.join(blocks);
+                            return store.write(joined, blocks).thenApply(done -> joined.length);
+                        })
                 .exceptionally(error -> {
                     trouble = " (" + Failure.of(error).getMessage() + ")";
                     resting.add(id);

@@ -8,6 +8,7 @@ import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.runtime.MemoryQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,20 +29,29 @@ final class BlockSearch {
     private final BucketScan survey;
     private final Fetcher fetcher;
     private final PackFinder packs;
+    private final MemoryQueue oversized;
     private final ReadUploads read;
     private final long startNs;
     private @Nullable Failure firstFailure;
+    private MemoryQueue.@Nullable Grant room;
 
-    BlockSearch(ServiceContext context, BucketScan survey, Fetcher fetcher, PackFinder packs, ReadUploads read) {
+    BlockSearch(
+            ServiceContext context,
+            BucketScan survey,
+            Fetcher fetcher,
+            PackFinder packs,
+            MemoryQueue oversized,
+            ReadUploads read) {
         this.context = context;
         this.survey = survey;
         this.fetcher = fetcher;
         this.packs = packs;
+        this.oversized = oversized;
         this.read = read;
         this.startNs = context.loop().nowNs();
     }
 
-    /** Gives at least one block, or fails. */
+    /** Gives at least one block, or fails. Call {@link #release} afterwards. */
     CompletableFuture<List<Block>> run() {
         return firstOf(List.of(
                         this::fromShared,
@@ -65,7 +75,7 @@ final class BlockSearch {
         if (steps.isEmpty() || (firstFailure != null && firstFailure.kind() == Failure.Kind.OVERLOADED)) {
             return none();
         }
-        if (context.loop().hasElapsed(startNs, context.loop().timings().storeRead())) {
+        if (isTooLate()) {
             return completedFuture(note(Failure.unknown("the object store is too slow to read " + read.segment())));
         }
         return steps.getFirst()
@@ -73,6 +83,33 @@ final class BlockSearch {
                 .exceptionally(this::note)
                 .thenCompose(
                         blocks -> blocks.isEmpty() ? firstOf(steps.subList(1, steps.size())) : completedFuture(blocks));
+    }
+
+    private boolean isTooLate() {
+        return context.loop().hasElapsed(startNs, context.loop().timings().storeRead());
+    }
+
+    /** The blocks are no longer held. */
+    void release() {
+        if (room != null) {
+            room.release();
+        }
+    }
+
+    /** A run is fetched whole, however little the read asked for. So one that is far larger than that waits for room. */
+    private <T> CompletableFuture<T> withRoomFor(List<Extent> extents, Supplier<CompletableFuture<T>> fetch) {
+        release();
+        long bytes = extents.stream().mapToLong(Extent::bytes).sum();
+        if (bytes <= 2L * Math.max(read.maxBytes(), SegmentReader.MIN_CHARGE_BYTES)) {
+            return fetch.get();
+        }
+        return oversized.take(bytes).thenCompose(granted -> {
+            room = granted;
+            if (isTooLate()) {
+                throw new Failure(Failure.Kind.OVERLOADED, "the object-log service has too many reads of large writes");
+            }
+            return fetch.get();
+        });
     }
 
     private List<Block> note(Throwable error) {
@@ -91,11 +128,15 @@ final class BlockSearch {
                 () -> fromAnyOf(survey.catalog().extents(read.segment()).covering(read.offset()))));
     }
 
-    /** Fetches in parallel, and returns what comes before the first extent that cannot be had. */
     private CompletableFuture<List<Block>> fromUsualShared() {
-        ObjectIndex catalog = survey.catalog();
-        List<Extent> extents = catalog.extents(read.segment())
+        List<Extent> extents = survey.catalog()
+                .extents(read.segment())
                 .from(read.offset(), read.limit(), read.maxBytes(), fetcher.extentsAllowed(read));
+        return withRoomFor(extents, () -> fetchShared(extents));
+    }
+
+    /** Fetches in parallel, and returns what comes before the first extent that cannot be had. */
+    private CompletableFuture<List<Block>> fetchShared(List<Extent> extents) {
         List<CompletableFuture<Optional<List<Block>>>> fetches = extents.stream()
                 .map(extent -> fetcher.fetchShared(read, extent))
                 .toList();
@@ -120,7 +161,7 @@ final class BlockSearch {
                 }
             }
             if (missing) {
-                catalog.forgetMissing(read.segment());
+                survey.catalog().forgetMissing(read.segment());
             }
             return blocks;
         });
@@ -130,7 +171,7 @@ final class BlockSearch {
         return packs.find(read)
                 .thenCompose(range -> range.isEmpty()
                         ? none()
-                        : fetcher.fetchRange(read, range.get())
+                        : withRoomFor(List.of(range.get()), () -> fetcher.fetchRange(read, range.get()))
                                 .thenCompose(
                                         blocks -> blocks.isEmpty() ? fromAnyPack() : completedFuture(blocks.get())))
                 .exceptionallyCompose(error -> {
@@ -146,7 +187,8 @@ final class BlockSearch {
 
     private CompletableFuture<List<Block>> fromAnyOf(List<Extent> copies) {
         return firstOf(copies.stream()
-                .<Step>map(copy -> () -> fetcher.fetchSound(read.segment(), copy, read.offset()))
+                .<Step>map(copy ->
+                        () -> withRoomFor(List.of(copy), () -> fetcher.fetchSound(read.segment(), copy, read.offset())))
                 .toList());
     }
 }

@@ -5,6 +5,7 @@ import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.ServiceMessages.ReadUploads;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.MemoryQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SegmentReader {
     private static final int MAX_READ_BYTES = 4 << 20;
-    private static final int MIN_CHARGE_BYTES = 64 << 10;
+    static final int MIN_CHARGE_BYTES = 64 << 10;
 
     private final ServiceContext context;
     private final BucketScans surveys;
@@ -31,7 +32,11 @@ final class SegmentReader {
         private final int expectedReads;
         private long freeBytes;
 
-        Allowance(long bytes, int expectedReads) {
+        /** For reads whose blocks are far larger than what they were granted. */
+        final MemoryQueue oversized;
+
+        Allowance(long bytes, int expectedReads, MemoryQueue oversized) {
+            this.oversized = oversized;
             this.freeBytes = bytes;
             this.expectedReads = expectedReads;
         }
@@ -57,9 +62,15 @@ final class SegmentReader {
         this.surveys = surveys;
         this.fetcher = fetcher;
         this.packs = packs;
-        this.bulk = new Allowance(context.tuning().shareBytes(), 32);
+        this.bulk = new Allowance(
+                context.tuning().shareBytes(),
+                32,
+                new MemoryQueue(context.loop(), context.tuning().shareBytes() / 2));
         // A takeover asks for all its shards at once, and most of them have far less than it allows for.
-        this.urgent = new Allowance(4 * context.tuning().shareBytes(), 1024);
+        this.urgent = new Allowance(
+                4 * context.tuning().shareBytes(),
+                1024,
+                new MemoryQueue(context.loop(), context.tuning().shareBytes() / 2));
     }
 
     CompletableFuture<ServiceMessages.Blocks> read(ReadUploads asked) {
@@ -70,17 +81,19 @@ final class SegmentReader {
                     + asked.segment());
         }
         refuseIfDead(asked.segment());
-        Allowance memory = asked.urgent() ? urgent : bulk;
+        Allowance memory = allowanceOf(asked);
         ReadUploads read = asked.withMaxBytes(memory.grant(asked.maxBytes()));
-        return search(read)
+        BlockSearch search = search(read);
+        return search.run()
                 .thenCompose(blocks -> context.copy(
                         blocks.stream().mapToLong(Block::size).sum(), () -> Block.join(select(read, blocks))))
                 .handle((joined, error) -> {
                     memory.takeBack(read.maxBytes());
+                    search.release();
                     refuseIfDead(read.segment());
                     if (error != null) {
                         if (Failure.of(error).kind() != Failure.Kind.OVERLOADED) {
-                            losses.note(read.segment(), () -> search(read.withMaxBytes(1)));
+                            losses.note(read.segment(), () -> probe(read));
                         }
                         throw Failure.of(error);
                     }
@@ -94,8 +107,18 @@ final class SegmentReader {
         }
     }
 
-    private CompletableFuture<List<Block>> search(ReadUploads read) {
-        return new BlockSearch(context, surveys.of(read.incarnation()), fetcher, packs, read).run();
+    private Allowance allowanceOf(ReadUploads read) {
+        return read.urgent() ? urgent : bulk;
+    }
+
+    private BlockSearch search(ReadUploads read) {
+        return new BlockSearch(
+                context, surveys.of(read.incarnation()), fetcher, packs, allowanceOf(read).oversized, read);
+    }
+
+    private CompletableFuture<List<Block>> probe(ReadUploads read) {
+        BlockSearch search = search(read.withMaxBytes(1));
+        return search.run().whenComplete((blocks, error) -> search.release());
     }
 
     private static List<Block> select(ReadUploads read, List<Block> blocks) {

@@ -74,18 +74,18 @@ public record Batch(long position, Block block) {
         return payload.get(0) == FIRST_LAYOUT ? LogRecord.FIRST_RULES : Byte.toUnsignedInt(payload.get(RULES_AT));
     }
 
-    /** Adds the writes at or after {@code from}. */
-    public void decode(long from, List<LogRecord> into) {
+    /** Adds the writes at or after {@code from}, and below {@code until}. */
+    public void decode(long from, long until, List<LogRecord> into) {
         long timestamp = timestamp();
         int rules = rules();
         long at = position;
         for (Entry entry : entries()) {
-            for (Write write : entry.writes()) {
-                if (at >= from) {
-                    into.add(new LogRecord(at, timestamp, write, rules));
-                }
-                at++;
+            int skip = Math.clamp(from - at, 0, entry.count());
+            long next = at + skip;
+            for (Write write : entry.writes(skip, Math.clamp(until - next, 0, entry.count() - skip))) {
+                into.add(new LogRecord(next++, timestamp, write, rules));
             }
+            at += entry.count();
         }
         require(at == next(), "a batch holds one write for each position");
     }

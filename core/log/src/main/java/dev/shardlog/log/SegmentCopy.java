@@ -10,6 +10,7 @@ import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +23,7 @@ public final class SegmentCopy implements Loglet.Listener {
     private static final Duration STEP_LIMIT = Duration.ofSeconds(20);
 
     private final Loop loop;
+    private final MemoryQueue memory;
     private final Loglet source;
     private final SegmentId id;
     private final long length;
@@ -32,8 +34,15 @@ public final class SegmentCopy implements Loglet.Listener {
     private long sent;
 
     private SegmentCopy(
-            Loop loop, Loglet source, Loglet target, SegmentId id, long length, LongSupplier bytesPerSecond) {
+            Loop loop,
+            MemoryQueue memory,
+            Loglet source,
+            Loglet target,
+            SegmentId id,
+            long length,
+            LongSupplier bytesPerSecond) {
         this.loop = loop;
+        this.memory = memory;
         this.source = source;
         this.id = id;
         this.length = length;
@@ -44,10 +53,12 @@ public final class SegmentCopy implements Loglet.Listener {
     /**
      * Completes when all of the copy is durable. After a failure, another attempt needs another id.
      *
+     * @param memory shared by the copies that run together, for the blocks that they have in hand
      * @param bytesPerSecond asked again all the time; 0 ends the copy
      */
     public static CompletableFuture<Done> run(
             Loop loop,
+            MemoryQueue memory,
             Function<String, Backend> backends,
             Segment segment,
             SegmentId id,
@@ -55,6 +66,7 @@ public final class SegmentCopy implements Loglet.Listener {
             LongSupplier bytesPerSecond) {
         SegmentCopy copy = new SegmentCopy(
                 loop,
+                memory,
                 new ChainReader(backends).loglet(segment),
                 backends.apply(to.backend()).loglet(id, to.placement()),
                 id,
@@ -70,18 +82,19 @@ public final class SegmentCopy implements Loglet.Listener {
             return;
         }
         int stepBytes = Math.clamp(bytesPerSecond.getAsLong(), 1, STEP_BYTES);
-        CompletableFuture<Done> paced = source.read(sent, length, stepBytes).thenCompose(blocks -> {
-            confirmed = new CompletableFuture<>();
-            long bytes = 0;
-            for (Block block : blocks) {
-                require(block.offset() == sent, "a copy has no gaps");
-                appender.append(block.movedTo(id, sent));
-                sent = block.nextOffset();
-                bytes += block.size();
-            }
-            return loop.within(STEP_LIMIT, "copying to " + id, confirmed)
-                    .thenCombine(pace(bytes), (one, other) -> Done.DONE);
-        });
+        CompletableFuture<Done> paced =
+                memory.use(() -> source.read(sent, length, stepBytes), Block::sizeOf, blocks -> {
+                    confirmed = new CompletableFuture<>();
+                    long bytes = 0;
+                    for (Block block : blocks) {
+                        require(block.offset() == sent, "a copy has no gaps");
+                        appender.append(block.movedTo(id, sent));
+                        sent = block.nextOffset();
+                        bytes += block.size();
+                    }
+                    return loop.within(STEP_LIMIT, "copying to " + id, confirmed)
+                            .thenCombine(pace(bytes), (one, other) -> Done.DONE);
+                });
         loop.when(paced, done -> step(), copied::completeExceptionally);
     }
 

@@ -337,7 +337,7 @@ class ProducerTableTest {
         byte[] array = Batch.encode(200, 11, 5, table.checkpoint(5), List.of(entry(PRODUCER, 2, 0)));
         Batch batch = new Batch(5, Block.frame(new SegmentId(0, 1, 2), 6, 1, array));
         List<LogRecord> records = new ArrayList<>();
-        batch.decode(0, records);
+        batch.decode(0, batch.next(), records);
         assertThat(records).extracting(LogRecord::rules).containsExactly(200);
         assertThat(batch.checkpoint()).isEqualTo(ByteBuffer.wrap(table.checkpoint(5)));
     }
@@ -367,7 +367,7 @@ class ProducerTableTest {
                         + "2d32");
         Batch batch = new Batch(5, Block.split(made).getFirst());
         List<LogRecord> records = new ArrayList<>();
-        batch.decode(0, records);
+        batch.decode(0, batch.next(), records);
         assertThat(records).singleElement().satisfies(record -> {
             assertThat(record.timestamp()).isEqualTo(11);
             assertThat(record.rules()).isEqualTo(LogRecord.FIRST_RULES);

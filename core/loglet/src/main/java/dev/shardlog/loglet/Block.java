@@ -112,12 +112,16 @@ public final class Block {
         return blocks;
     }
 
-    public static byte[] join(Collection<Block> blocks) {
+    public static int sizeOf(Collection<Block> blocks) {
         int size = 0;
         for (Block block : blocks) {
             size = Math.addExact(size, block.size());
         }
-        ByteBuffer joined = ByteBuffer.allocate(size);
+        return size;
+    }
+
+    public static byte[] join(Collection<Block> blocks) {
+        ByteBuffer joined = ByteBuffer.allocate(sizeOf(blocks));
         for (Block block : blocks) {
             block.copyTo(joined);
         }

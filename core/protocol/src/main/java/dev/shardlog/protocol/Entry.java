@@ -227,9 +227,15 @@ public final class Entry {
     }
 
     public List<Write> writes() {
-        ByteBuffer in = ByteBuffer.wrap(array, at + HEADER_BYTES, size() - HEADER_BYTES);
-        List<Write> writes = new ArrayList<>(count());
-        while (in.hasRemaining()) {
+        return writes(0, count());
+    }
+
+    /** Decodes only {@code count} of its writes, after the first {@code skip}. */
+    public List<Write> writes(int skip, int count) {
+        int from = startOfWrite(skip);
+        ByteBuffer in = ByteBuffer.wrap(array, from, at + size() - from);
+        List<Write> writes = new ArrayList<>(count);
+        while (writes.size() < count) {
             Op op = Op.coded(in.get());
             byte[] index = new byte[Byte.toUnsignedInt(in.get())];
             byte[] id = new byte[in.getChar()];

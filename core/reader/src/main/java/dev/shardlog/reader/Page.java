@@ -78,8 +78,18 @@ public final class Page {
     }
 
     public List<LogRecord> records() {
-        List<LogRecord> records = new ArrayList<>((int) (next() - from));
-        batches.forEach(batch -> batch.decode(from, records));
+        return records((int) (next() - from));
+    }
+
+    /** The first {@code count}. */
+    public List<LogRecord> records(int count) {
+        List<LogRecord> records = new ArrayList<>(count);
+        batches.forEach(batch -> batch.decode(from, from + count, records));
         return records;
+    }
+
+    /** What it holds. It has whole blocks, so this may be far more than was asked for. */
+    public long bytes() {
+        return batches.stream().mapToLong(batch -> batch.block().size()).sum();
     }
 }

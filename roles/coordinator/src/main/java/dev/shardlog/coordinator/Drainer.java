@@ -17,6 +17,7 @@ import dev.shardlog.loglet.Backend;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +32,10 @@ final class Drainer {
     /** Short segments cost round trips rather than bytes, so several shards are copied at once, sharing the rate. */
     private static final int AT_ONCE = 8;
 
+    private static final int HELD_BYTES = 40 << 20;
+
     private final Loop loop;
+    private final MemoryQueue memory;
     private final String name;
     private final Metadata metadata;
     private final Function<String, Backend> backends;
@@ -40,6 +44,7 @@ final class Drainer {
 
     Drainer(Loop loop, String name, Metadata metadata, Function<String, Backend> backends) {
         this.loop = loop;
+        this.memory = new MemoryQueue(loop, HELD_BYTES);
         this.name = name;
         this.metadata = metadata;
         this.backends = backends;
@@ -103,7 +108,7 @@ final class Drainer {
             LongSupplier rate = () -> rateOfOneCopy(segment.backend(), drain.to());
             loop.when(
                     metadata.commit(new CopyCommand.BeginCopy(id))
-                            .thenCompose(granted -> SegmentCopy.run(loop, backends, segment, id, to, rate))
+                            .thenCompose(granted -> SegmentCopy.run(loop, memory, backends, segment, id, to, rate))
                             .thenCompose(copied -> metadata.commit(new CopyCommand.AdoptCopy(segment.id(), id, to))),
                     adopted -> {
                         trouble = "";

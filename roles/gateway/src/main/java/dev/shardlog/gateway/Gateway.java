@@ -106,7 +106,7 @@ public final class Gateway implements HttpServer.Handler {
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
         this.metrics = new Metrics(loop, surveyor, offload);
         WriteEndpoints writes = new WriteEndpoints(loop, metadata, cluster, offload);
-        RecordEndpoints records = new RecordEndpoints(metadata, cluster, offload);
+        RecordEndpoints records = new RecordEndpoints(loop, metadata, cluster, offload);
         ShardEndpoints shards = new ShardEndpoints(metadata, surveyor, offload);
         Operators operators = new Operators(loop, metadata);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));

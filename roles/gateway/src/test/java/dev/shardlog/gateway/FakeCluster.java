@@ -56,6 +56,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The real state machine with no consensus, and logs in memory. Everything here runs on the gateway's loop. */
 final class FakeCluster implements Metadata, ClusterCalls, Network {
@@ -252,10 +253,17 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
         });
     }
 
+    /** If set, what every read finds. */
+    @Nullable
+    Excerpt excerpt;
+
     @Override
     public CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait) {
         return later(true, () -> {
             lastWait = wait;
+            if (excerpt != null) {
+                return excerpt;
+            }
             Segment segment = state.shard(shard).chain().covering(from);
             if (segment == null) {
                 throw new Failure(Failure.Kind.GONE, "cleaned up");

@@ -1,10 +1,12 @@
 package dev.shardlog.gateway;
 
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.LogPage;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.ConsumerCommand;
+import dev.shardlog.gateway.calls.Excerpt;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,36 @@ class RecordsTest {
                 .isEqualTo(IntStream.range(0, 8)
                         .mapToObj(n -> n + (n < 5 ? " 0-1-0 brokers" : " 0-1-1 objects"))
                         .toList());
+    }
+
+    @Test
+    void pagesOfLargeWritesAreChargedTheirRealSize() {
+        CompletableFuture<Void> rendering = new CompletableFuture<>();
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        served.change(cluster -> cluster.excerpt = new Excerpt() {
+            @Override
+            public LogPage decode(int limit) {
+                if (rendering.complete(null)) {
+                    mayEnd.join();
+                }
+                return new LogPage(List.of(), 0, "", "");
+            }
+
+            @Override
+            public long bytes() {
+                return 20 << 20;
+            }
+        });
+        String path = "/_log/shards/0/records?limit=1";
+        var first = served.start("GET", path, new byte[0], "Authorization", "Bearer " + Served.TOKEN);
+        rendering.orTimeout(1, TimeUnit.MINUTES).join();
+
+        Served.Answer second = served.get(path);
+        mayEnd.complete(null);
+
+        second.isRefusal(429, "32 MiB");
+        assertThat(first.join().status()).isEqualTo(200);
+        assertThat(served.get(path).status()).isEqualTo(200);
     }
 
     @Test

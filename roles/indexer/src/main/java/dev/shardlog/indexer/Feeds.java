@@ -2,27 +2,45 @@ package dev.shardlog.indexer;
 
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps at most one slice of the log in hand for each shard of a partition, which bounds what reading can cost. */
+/**
+ * Keeps at most one slice of the log in hand for each shard of a partition, which bounds what reading can cost. A slice has
+ * whole blocks, so those that are larger than was asked for take turns.
+ */
 final class Feeds {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
 
     private static final class Feed {
         LogSource.@Nullable Slice slice;
+        MemoryQueue.@Nullable Grant room;
+
+        /** Whether it gave up a slice that it could not apply, and reads again once it can. */
+        boolean parked;
+
         long stopAt = Long.MAX_VALUE;
         Loop.Timer holdEnd = () -> {};
+
+        void empty() {
+            slice = null;
+            if (room != null) {
+                room.release();
+                room = null;
+            }
+        }
     }
 
     private final Loop loop;
     private final LogSource log;
     private final List<Integer> shards;
     private final int pageBytes;
+    private final MemoryQueue oversized;
     private final Runnable onWork;
     private final Consumer<Failure> onGone;
     private final List<Feed> feeds;
@@ -34,6 +52,7 @@ final class Feeds {
         this.log = log;
         this.shards = shards;
         this.pageBytes = Math.clamp(bufferBytes / shards.size(), 1 << 10, 2 << 20);
+        this.oversized = new MemoryQueue(loop, bufferBytes / 2);
         this.onWork = onWork;
         this.onGone = onGone;
         this.feeds = shards.stream().map(shard -> new Feed()).toList();
@@ -44,12 +63,14 @@ final class Feeds {
         if (closed) {
             return;
         }
-        feeds.get(slot).slice = null;
+        Feed feed = feeds.get(slot);
+        feed.empty();
         loop.when(
-                log.read(shards.get(slot), from, pageBytes),
-                slice -> {
-                    if (slice.next() > from) {
-                        feeds.get(slot).slice = slice;
+                oversized.read(() -> log.read(shards.get(slot), from, pageBytes), this::excessOf),
+                held -> {
+                    feed.room = held.grant();
+                    if (held.value().next() > from) {
+                        feed.slice = held.value();
                         onWork.run();
                     } else {
                         read(slot, from);
@@ -64,6 +85,15 @@ final class Feeds {
                 });
     }
 
+    /** If the slice has to wait, the next round looks for one that stands in its way. */
+    private long excessOf(LogSource.Slice slice) {
+        long excess = slice.bytes() - pageBytes;
+        if (excess > 0) {
+            onWork.run();
+        }
+        return excess;
+    }
+
     /** What can be applied, below {@code until} if that is given. Shards take turns to go first, in case memory runs out before the last. */
     List<Applier.Work> work(long[] applied, long @Nullable [] until) {
         List<Applier.Work> works = new ArrayList<>();
@@ -72,8 +102,17 @@ final class Feeds {
             int slot = (firstSlot + i) % feeds.size();
             Feed feed = feeds.get(slot);
             long stopAt = until == null ? feed.stopAt : Math.min(feed.stopAt, until[slot]);
-            if (feed.slice != null && applied[slot] < stopAt) {
+            if (applied[slot] >= stopAt) {
+                // It may be waiting for the very shard that waits for its room.
+                if (feed.room != null && feed.room.isWaitedFor()) {
+                    feed.empty();
+                    feed.parked = true;
+                }
+            } else if (feed.slice != null) {
                 works.add(new Applier.Work(slot, feed.slice, stopAt));
+            } else if (feed.parked) {
+                feed.parked = false;
+                read(slot, applied[slot]);
             }
         }
         return works;

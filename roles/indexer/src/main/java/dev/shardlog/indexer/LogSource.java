@@ -1,8 +1,10 @@
 package dev.shardlog.indexer;
 
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.reader.LogReader;
+import dev.shardlog.reader.Page;
 import dev.shardlog.reader.RelayedReader;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -13,8 +15,22 @@ import java.util.function.Supplier;
 
 /** What an indexer needs of the log. */
 public interface LogSource {
-    /** The records from where a read began up to {@code next}, to be decoded off the loop. */
-    record Slice(long next, Supplier<List<LogRecord>> records) {}
+    /**
+     * The records from where a read began up to {@code next}, to be decoded off the loop.
+     *
+     * @param bytes how much of the stored log it keeps in memory
+     */
+    record Slice(long next, Supplier<List<LogRecord>> records, long bytes) {
+        public Slice(long next, Supplier<List<LogRecord>> records) {
+            this(next, records, 0);
+        }
+
+        /** Earlier releases logged entries of any number of writes, and decoding multiplies the size of small ones. */
+        static Slice of(Page page) {
+            int count = (int) Math.min(page.next() - page.from(), Limits.REQUEST_WRITES);
+            return new Slice(page.from() + count, () -> page.records(count), page.bytes());
+        }
+    }
 
     /** Waits a while at the tail, and then gives an empty slice. Fails with {@code GONE} below the head. */
     CompletableFuture<Slice> read(int shard, long from, int maxBytes);
@@ -36,7 +52,7 @@ public interface LogSource {
         return new LogSource() {
             @Override
             public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-                return tail.read(shard, from, maxBytes).thenApply(page -> new Slice(page.next(), page::records));
+                return tail.read(shard, from, maxBytes).thenApply(Slice::of);
             }
 
             @Override

@@ -88,7 +88,12 @@ public final class BlockStore {
 
     /** Gives consecutive, checked blocks, joined, from the one that covers {@code offset}; or fails as unknown. */
     public CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes) {
-        return reads.read(segment, offset, limit, maxBytes);
+        return reads.read(segment, offset, limit, maxBytes, false);
+    }
+
+    /** As {@link #read}, for a takeover. It waits behind no other reader of large blocks. */
+    public CompletableFuture<byte[]> readUrgently(SegmentId segment, long offset, long limit, int maxBytes) {
+        return reads.read(segment, offset, limit, maxBytes, true);
     }
 
     /** The offsets that are synced, and not known to be damaged. */

@@ -31,11 +31,22 @@ final class Gather {
 
     record Damage(Extent extent, Ranges offsets) {}
 
-    /** The undamaged blocks of a job, in order, and what is missing between them. */
-    record Result(List<Block> blocks, List<Damage> damage) {}
+    /**
+     * The undamaged blocks of a job, in order, and what is missing between them.
+     *
+     * @param neededBytes if there was no room for the job, and so nothing was read, what it takes; otherwise 0
+     */
+    record Result(List<Block> blocks, List<Damage> damage, long neededBytes) {}
+
+    /** One run in its file. */
+    private record Run(Want want, long from, long to, int position, int size) {}
 
     /** One run, and where its bytes go. */
     private record Piece(Want want, long from, long to, int position, byte[] bytes) {
+        Piece(Run run) {
+            this(run.want(), run.from(), run.to(), run.position(), new byte[run.size()]);
+        }
+
         long file() {
             return want.extent().file;
         }
@@ -55,12 +66,23 @@ final class Gather {
     }
 
     List<Result> run(List<Job> jobs) throws IOException {
+        return run(jobs, Long.MAX_VALUE);
+    }
+
+    /** A job gets whole blocks, whatever it asks for. Those whose blocks do not fit in {@code roomBytes} together are left out. */
+    List<Result> run(List<Job> jobs, long roomBytes) throws IOException {
         try {
             List<Result> results = new ArrayList<>();
             List<List<Piece>> plans = new ArrayList<>();
+            long leftBytes = roomBytes;
             for (Job job : jobs) {
-                results.add(new Result(new ArrayList<>(), new ArrayList<>()));
-                plans.add(plan(job, results.getLast().damage()));
+                List<Damage> damage = new ArrayList<>();
+                List<Run> runs = plan(job, damage);
+                long bytes = runs.stream().mapToLong(Run::size).sum();
+                boolean fits = bytes <= leftBytes;
+                leftBytes -= fits ? bytes : 0;
+                results.add(new Result(new ArrayList<>(), damage, fits ? 0 : bytes));
+                plans.add(fits ? runs.stream().map(Piece::new).toList() : List.of());
             }
             sweep(plans.stream()
                     .flatMap(List::stream)
@@ -80,8 +102,8 @@ final class Gather {
         }
     }
 
-    private List<Piece> plan(Job job, List<Damage> damage) throws IOException {
-        List<Piece> pieces = new ArrayList<>();
+    private List<Run> plan(Job job, List<Damage> damage) throws IOException {
+        List<Run> pieces = new ArrayList<>();
         long bytes = 0;
         for (Want want : job.wants()) {
             Extent extent = want.extent();
@@ -93,9 +115,9 @@ final class Gather {
             for (int run = 0; run < extent.runCount && Extent.offsetOf(runs, run) < want.to(); run++) {
                 long to = run + 1 < extent.runCount ? Extent.offsetOf(runs, run + 1) : extent.to;
                 if (to > want.from()) {
-                    byte[] room = new byte[Extent.sizeOf(runs, run)];
-                    pieces.add(new Piece(want, Extent.offsetOf(runs, run), to, Extent.positionOf(runs, run), room));
-                    bytes += room.length;
+                    int size = Extent.sizeOf(runs, run);
+                    pieces.add(new Run(want, Extent.offsetOf(runs, run), to, Extent.positionOf(runs, run), size));
+                    bytes += size;
                     if (bytes >= job.maxBytes()) {
                         return pieces;
                     }

@@ -25,12 +25,32 @@ final class Reads {
     private static final int LANES = 5;
 
     private static final int MAX_WAITING = 4096;
+    private static final int MAX_WAITING_OVERSIZED = 16;
     private static final int MAX_READ_BYTES = 4 << 20;
     private static final int BATCH_BYTES = 8 << 20;
     private static final int MAX_EXTENTS = 32;
 
+    /** What a lane holds at most. A read that needs more by itself has a lane alone, and only one does at a time. */
+    private static final int LANE_BYTES = BATCH_BYTES + MAX_READ_BYTES;
+
+    /** @param neededBytes what it was found to take, or at first what it asks for */
     private record Read(
-            SegmentId segment, long offset, long limit, int maxBytes, long queuedNs, CompletableFuture<byte[]> answer) {
+            SegmentId segment,
+            long offset,
+            long limit,
+            int maxBytes,
+            boolean urgent,
+            long neededBytes,
+            long queuedNs,
+            CompletableFuture<byte[]> answer) {
+        Read needing(long bytes) {
+            return new Read(segment, offset, limit, maxBytes, urgent, bytes, queuedNs, answer);
+        }
+
+        boolean isOversized() {
+            return neededBytes > LANE_BYTES;
+        }
+
         /** Such reads go first, one lane is kept for them, and they wait for no prefetch. */
         boolean isSmall() {
             return maxBytes <= BlockStore.SMALL_READ_BYTES;
@@ -39,15 +59,17 @@ final class Reads {
 
     private record Lane(Worker worker, Gather gather) {}
 
-    private record Answer(byte[] joined, List<Gather.Damage> damage) {}
+    private record Answer(byte[] joined, List<Gather.Damage> damage, long neededBytes) {}
 
     private final Loop loop;
     private final ExtentIndex catalog;
     private final Deque<Lane> idle = new ArrayDeque<>();
     private final Deque<Read> waiting = new ArrayDeque<>();
     private final Deque<Read> waitingSmall = new ArrayDeque<>();
+    private final Deque<Read> waitingOversized = new ArrayDeque<>();
     private final Trigger dispatch;
     private final Prefetcher prefetcher;
+    private boolean readingOversized;
 
     Reads(Loop loop, Disk disk, ExtentIndex catalog, StorageTuning tuning) {
         this.loop = loop;
@@ -59,23 +81,23 @@ final class Reads {
         }
     }
 
-    CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes) {
-        if (waiting.size() + waitingSmall.size() >= MAX_WAITING) {
+    CompletableFuture<byte[]> read(SegmentId segment, long offset, long limit, int maxBytes, boolean urgent) {
+        if (waiting.size() + waitingSmall.size() + waitingOversized.size() >= MAX_WAITING) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many reads are waiting"));
         }
-        Read read = new Read(
-                segment,
-                offset,
-                limit,
-                Math.clamp(maxBytes, 1, MAX_READ_BYTES),
-                loop.nowNs(),
-                new CompletableFuture<>());
-        (read.isSmall() ? waitingSmall : waiting).add(read);
+        int bytes = Math.clamp(maxBytes, 1, MAX_READ_BYTES);
+        Read read = new Read(segment, offset, limit, bytes, urgent, bytes, loop.nowNs(), new CompletableFuture<>());
+        queueOf(read).add(read);
         dispatch.request();
         return read.answer();
     }
 
+    private Deque<Read> queueOf(Read read) {
+        return read.isOversized() ? waitingOversized : read.isSmall() ? waitingSmall : waiting;
+    }
+
     private void dispatch() {
+        dispatch(waitingOversized, 0);
         dispatch(waitingSmall, 0);
         dispatch(waiting, 1);
     }
@@ -88,15 +110,17 @@ final class Reads {
                     .answer()
                     .completeExceptionally(new Failure(Failure.Kind.OVERLOADED, "a read waited too long"));
         }
-        while (idle.size() > lanesToSpare && !queue.isEmpty()) {
+        while (idle.size() > lanesToSpare
+                && !queue.isEmpty()
+                && !(readingOversized && queue.element().isOversized())) {
             List<Read> reads = new ArrayList<>();
             List<Gather.Job> jobs = new ArrayList<>();
             int share = Math.ceilDiv(queue.size(), idle.size() - lanesToSpare);
-            for (int bytes = 0; !queue.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
+            for (long bytes = 0; !queue.isEmpty() && reads.size() < share && bytes < BATCH_BYTES; ) {
                 Read read = queue.remove();
                 reads.add(read);
                 jobs.add(plan(read));
-                bytes += read.maxBytes();
+                bytes += read.neededBytes();
             }
             start(idle.remove(), reads, jobs);
         }
@@ -134,6 +158,8 @@ final class Reads {
                 jobs.stream().flatMap(job -> job.wants().stream()).toList();
         List<DataFile> pinned = wants.stream().map(this::fileOf).toList();
         pinned.forEach(file -> file.pins++);
+        boolean oversized = reads.getFirst().isOversized();
+        readingOversized |= oversized;
         CompletableFuture<?> prepared = reads.getFirst().isSmall()
                 ? Done.now()
                 : Futures.all(wants.stream()
@@ -141,7 +167,7 @@ final class Reads {
                         .toList());
         CompletableFuture<List<Answer>> gathered =
                 prepared.thenCompose(ready -> lane.worker().run(() -> {
-                    List<Gather.Result> results = lane.gather().run(jobs);
+                    List<Gather.Result> results = lane.gather().run(jobs, oversized ? Long.MAX_VALUE : LANE_BYTES);
                     return IntStream.range(0, reads.size())
                             .mapToObj(index -> answer(reads.get(index), results.get(index)))
                             .toList();
@@ -152,12 +178,35 @@ final class Reads {
                     answers.forEach(answer -> answer.damage().forEach(catalog::markDamaged));
                     pinned.forEach(file -> file.pins--);
                     idle.addFirst(lane);
+                    readingOversized &= !oversized;
+                    List<Read> leftOut = new ArrayList<>();
                     for (int index = 0; index < reads.size(); index++) {
-                        deliver(reads.get(index), answers.get(index).joined());
+                        Answer answer = answers.get(index);
+                        if (answer.neededBytes() > 0) {
+                            leftOut.add(reads.get(index).needing(answer.neededBytes()));
+                        } else {
+                            deliver(reads.get(index), answer.joined());
+                        }
                     }
+                    requeue(leftOut);
                     dispatch.request();
                 },
                 loop::fail);
+    }
+
+    /** They keep their turns. The queue of oversized reads is short, so that it ends before their readers give up. */
+    private void requeue(List<Read> leftOut) {
+        for (Read read : leftOut.reversed()) {
+            if (!read.isOversized() || read.urgent()) {
+                queueOf(read).addFirst(read);
+            } else if (waitingOversized.size() < MAX_WAITING_OVERSIZED) {
+                waitingOversized.addLast(read);
+            } else {
+                read.answer()
+                        .completeExceptionally(
+                                new Failure(Failure.Kind.OVERLOADED, "too many reads of large writes are waiting"));
+            }
+        }
     }
 
     private DataFile fileOf(Gather.Want want) {
@@ -177,7 +226,7 @@ final class Reads {
             bytes += block.size();
             count++;
         }
-        return new Answer(Block.join(result.blocks().subList(0, count)), result.damage());
+        return new Answer(Block.join(result.blocks().subList(0, count)), result.damage(), result.neededBytes());
     }
 
     private static void deliver(Read read, byte[] joined) {

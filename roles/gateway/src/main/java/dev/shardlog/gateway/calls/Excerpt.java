@@ -7,6 +7,11 @@ import dev.shardlog.client.api.LogPage;
 public interface Excerpt {
     LogPage decode(int limit);
 
+    /** How much of the stored log it keeps in memory. */
+    default long bytes() {
+        return 0;
+    }
+
     /** As {@link LogPage#pack} gives them. */
     default byte[] pack(int limit) {
         return decode(limit).pack();

@@ -11,7 +11,7 @@ import java.util.List;
 record StoredExcerpt(Page page) implements Excerpt {
     @Override
     public LogPage decode(int limit) {
-        List<LogRecord> records = page.records().subList(0, count(limit));
+        List<LogRecord> records = page.records(count(limit));
         for (int i = 0; i < records.size(); i++) {
             require(records.get(i).position() == page.from() + i, "a page skips no position");
         }
@@ -28,6 +28,11 @@ record StoredExcerpt(Page page) implements Excerpt {
                 page.timestamps(count),
                 page.rules(count),
                 page.writes(count));
+    }
+
+    @Override
+    public long bytes() {
+        return page.bytes();
     }
 
     private int count(int limit) {

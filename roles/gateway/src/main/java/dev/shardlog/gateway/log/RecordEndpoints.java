@@ -17,6 +17,8 @@ import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Offload;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -39,12 +41,17 @@ public final class RecordEndpoints {
     private final Metadata metadata;
     private final ClusterCalls cluster;
     private final Offload offload;
+
+    /** A page has whole blocks. This bounds by how much those that wait to be rendered exceed what was asked for. */
+    private final MemoryQueue oversized;
+
     private int reads;
 
-    public RecordEndpoints(Metadata metadata, ClusterCalls cluster, Offload offload) {
+    public RecordEndpoints(Loop loop, Metadata metadata, ClusterCalls cluster, Offload offload) {
         this.metadata = metadata;
         this.cluster = cluster;
         this.offload = offload;
+        this.oversized = new MemoryQueue(loop, SHARED_BYTES);
     }
 
     public CompletableFuture<Reply> read(ApiCall call) {
@@ -57,11 +64,22 @@ public final class RecordEndpoints {
             throw new Failure(Failure.Kind.OVERLOADED, "the node has " + MAX_READS + " reads of the log open");
         }
         int wanted = Math.min(limit * GUESSED_RECORD_BYTES, SHARED_BYTES / (reads + 1));
-        CompletableFuture<Excerpt> read =
-                cluster.read(shard.number(), from, Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES), wait);
+        int pageBytes = Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+        CompletableFuture<Excerpt> read = cluster.read(shard.number(), from, pageBytes, wait);
         reads++;
-        return read.thenCompose(found -> offload.run(() ->
-                        packed ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit)) : render(found.decode(limit))))
+        return read.thenCompose(found -> {
+                    MemoryQueue.Grant room = oversized.tryTake(found.bytes() - pageBytes);
+                    if (room == null) {
+                        throw new Failure(
+                                Failure.Kind.OVERLOADED,
+                                "reads of large writes hold the " + (SHARED_BYTES >> 20)
+                                        + " MiB that the node has for them");
+                    }
+                    return offload.run(() -> packed
+                                    ? Reply.of(200, LogPage.MEDIA_TYPE, found.pack(limit))
+                                    : render(found.decode(limit)))
+                            .whenComplete((reply, error) -> room.release());
+                })
                 .whenComplete((reply, error) -> reads--);
     }
 

@@ -1,0 +1,107 @@
+package dev.shardlog.runtime;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands out a budget of bytes, in the order of asking. Any amount fits while nothing is out, so nobody waits for ever. Its
+ * users bound how many of them wait. It lives on a loop.
+ */
+public final class MemoryQueue {
+    /** Bytes that are out, until {@link #release}. */
+    public final class Grant {
+        private long bytes;
+
+        private Grant(long bytes) {
+            this.bytes = bytes;
+            grantedBytes += bytes;
+        }
+
+        /** A second call changes nothing. */
+        public void release() {
+            grantedBytes -= bytes;
+            bytes = 0;
+            while (!waiting.isEmpty() && fits(waiting.element().bytes())) {
+                Waiter first = waiting.remove();
+                Grant grant = new Grant(first.bytes());
+                loop.execute(() -> first.turn().complete(grant));
+            }
+        }
+
+        public boolean isWaitedFor() {
+            return bytes > 0 && !waiting.isEmpty();
+        }
+    }
+
+    /** Something that was read, and the room for it, which its user must release. */
+    public record Held<T>(T value, Grant grant) {}
+
+    private record Waiter(long bytes, CompletableFuture<Grant> turn) {}
+
+    private final Loop loop;
+    private final long limitBytes;
+    private final Queue<Waiter> waiting = new ArrayDeque<>();
+    private long grantedBytes;
+
+    public MemoryQueue(Loop loop, long limitBytes) {
+        this.loop = loop;
+        this.limitBytes = limitBytes;
+    }
+
+    /** Null if it would have to wait. Asking for nothing, or for less, never does. */
+    public @Nullable Grant tryTake(long bytes) {
+        return bytes <= 0 || (waiting.isEmpty() && fits(bytes)) ? new Grant(Math.max(0, bytes)) : null;
+    }
+
+    public CompletableFuture<Grant> take(long bytes) {
+        Grant grant = tryTake(bytes);
+        if (grant != null) {
+            return completedFuture(grant);
+        }
+        Waiter waiter = new Waiter(bytes, new CompletableFuture<>());
+        waiting.add(waiter);
+        return waiter.turn();
+    }
+
+    /** For a read whose size shows only in its answer. An answer that does not fit is dropped, and read again in its turn. */
+    public <T> CompletableFuture<Held<T>> read(Supplier<CompletableFuture<T>> read, ToLongFunction<T> size) {
+        return read.get().thenCompose(value -> {
+            long bytes = size.applyAsLong(value);
+            Grant grant = tryTake(bytes);
+            return grant != null
+                    ? completedFuture(new Held<>(value, grant))
+                    : take(bytes).thenCompose(turn -> readInto(turn, read));
+        });
+    }
+
+    /** Reads as {@link #read} does, and keeps the room until {@code user} is done with the answer. */
+    public <T, R> CompletableFuture<R> use(
+            Supplier<CompletableFuture<T>> read, ToLongFunction<T> size, Function<T, CompletableFuture<R>> user) {
+        return read(read, size).thenCompose(held -> {
+            Grant grant = held.grant();
+            return completedFuture(held.value()).thenCompose(user).whenComplete((result, error) -> grant.release());
+        });
+    }
+
+    private static <T> CompletableFuture<Held<T>> readInto(Grant grant, Supplier<CompletableFuture<T>> read) {
+        return completedFuture(read)
+                .thenCompose(Supplier::get)
+                .whenComplete((value, error) -> {
+                    if (error != null) {
+                        grant.release();
+                    }
+                })
+                .thenApply(value -> new Held<>(value, grant));
+    }
+
+    private boolean fits(long bytes) {
+        return grantedBytes == 0 || grantedBytes + bytes <= limitBytes;
+    }
+}
