@@ -3,6 +3,7 @@ package dev.shardlog.writer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
@@ -97,6 +98,7 @@ final class Fallback {
 
     /** Call once a tick. */
     void watch() {
+        suspects().stream().filter(this::isRetired).forEach(health::forget);
         Map<String, LongSummaryStatistics> waitsNs = new HashMap<>();
         for (OwnedShard shard : shards.all()) {
             ShardLog log = shard.writableLog();
@@ -122,6 +124,14 @@ final class Fallback {
             long usualNs = usualWaitsNs.getOrDefault(backend, 0L);
             usualWaitsNs.put(backend, usualNs + ((long) waits.getAverage() - usualNs) / MEMORY_TICKS);
         });
+    }
+
+    /** One whose servers have all been removed will never pass a probe, and no shard is waiting to return to it. */
+    private boolean isRetired(String backend) {
+        ClusterState state = metadata.state();
+        return state.members().values().stream()
+                        .noneMatch(member -> member.backend().equals(backend) && !state.hasLeft(member.name()))
+                && !state.isInUse(backend);
     }
 
     private void judge(String backend, Progress progress, boolean queued) {

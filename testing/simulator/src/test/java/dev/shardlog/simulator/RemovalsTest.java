@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.CopyCommand;
 import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
@@ -42,6 +43,25 @@ class RemovalsTest {
             scene.cluster.turnOffRemoved();
             return names.stream().allMatch(scene.cluster.state()::hasLeft);
         });
+    }
+
+    @Test
+    void aBackendThatDiedAndWasRemovedIsNoLongerWaitedFor() {
+        Scene scene = new Scene(1, BROKERS);
+        scene.call(0).await();
+        Wires.Rule silence = scene.world.wires().drop(scene.between(scene.owner(0), "broker", false));
+        scene.call(0).await();
+        scene.runMillis(500);
+        assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains(BROKERS);
+
+        scene.switchTo(OBJECTS);
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
+        scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
+        dismiss(scene, FIRST_BROKERS);
+        awaitDeparture(scene, FIRST_BROKERS);
+        silence.lift();
+
+        assertThat(scene.verify()).isEqualTo(2);
     }
 
     private static void declareLost(Scene scene, String name) {
