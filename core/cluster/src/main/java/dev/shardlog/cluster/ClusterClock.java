@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's time: the median of five members' wall clocks, read once a second and carried on by this node's
@@ -25,9 +28,12 @@ import java.util.function.Supplier;
  * the last median, so it takes three clocks to move a node's time, however few of them answer.
  */
 public final class ClusterClock {
-    /** To any node. The answer is its wall clock, in microseconds. */
+    /** To any node. */
     @WireName("node.read-clock")
-    public record ReadClock() implements Request<Long> {}
+    public record ReadClock() implements Request<Times> {}
+
+    /** @param clusterMicros the cluster's time, if that node has had it from a majority of clocks */
+    public record Times(long wallMicros, @Nullable Long clusterMicros) {}
 
     private static final int SOURCES = 5;
 
@@ -40,7 +46,7 @@ public final class ClusterClock {
     /** A reading is off by at most half its round trip. */
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(2);
 
-    /** How long a node that reaches only two clocks, which differ, waits for a third. */
+    /** How long a node that reaches only two clocks, which differ, waits for a third, in a cluster of one or two hosts. */
     private static final Duration TIE_PATIENCE = Duration.ofSeconds(3);
 
     /** Clocks this close agree. A node whose clock agrees with the median uses its own, which it reads with no delay. */
@@ -73,7 +79,10 @@ public final class ClusterClock {
         if (self.isEmpty()) {
             self = node;
             startedNs = loop.nowNs();
-            network.serve(ReadClock.class, asked -> CompletableFuture.completedFuture(loop.wallMicros()));
+            network.serve(
+                    ReadClock.class,
+                    asked -> CompletableFuture.completedFuture(
+                            new Times(loop.wallMicros(), medianMicros == UNSET ? null : nowMicros())));
             loop.execute(this::read);
         }
     }
@@ -106,7 +115,7 @@ public final class ClusterClock {
     }
 
     private void read() {
-        new Round(sources(state.get().members().values())).begin();
+        new Round(state.get().members()).begin();
     }
 
     /**
@@ -116,8 +125,7 @@ public final class ClusterClock {
     static List<Member> sources(Collection<Member> members) {
         List<Member> left = new ArrayList<>(members.stream().filter(Member::up).toList());
         List<Member> chosen = new ArrayList<>();
-        boolean spansHosts =
-                members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
+        boolean spansHosts = spansHosts(members);
         Comparator<Member> preferred = Comparator.comparing((Member member) -> member.role() != Role.METADATA)
                 .thenComparingLong(member -> sharing(chosen, member, ClusterClock::hostOf))
                 .thenComparingLong(member -> sharing(chosen, member, Member::zone))
@@ -128,6 +136,10 @@ public final class ClusterClock {
             left.removeIf(member -> spansHosts && sharing(chosen, member, ClusterClock::hostOf) >= QUORUM - 1);
         }
         return chosen;
+    }
+
+    private static boolean spansHosts(Collection<Member> members) {
+        return members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
     }
 
     private static String hostOf(Member member) {
@@ -142,11 +154,19 @@ public final class ClusterClock {
     private final class Round {
         private final List<Member> sources;
         private final List<Long> readings = new ArrayList<>();
+        private final Map<String, Long> byHost = new HashMap<>();
+        private final List<Long> othersTimes = new ArrayList<>();
+        private final boolean spansHosts;
         private boolean includesOwn;
         private int open = 1;
 
-        Round(List<Member> sources) {
-            this.sources = sources;
+        Round(Map<String, Member> members) {
+            this.sources = sources(members.values());
+            this.spansHosts = spansHosts(members.values());
+            Member own = members.get(self);
+            if (own != null) {
+                byHost.put(hostOf(own), ownOffset());
+            }
         }
 
         void begin() {
@@ -166,10 +186,15 @@ public final class ClusterClock {
             open++;
             loop.when(
                     network.call(source.address(), new ReadClock(), LONGEST_ROUND_TRIP),
-                    wallMicros -> {
+                    times -> {
                         // If this node was paused, the answer can come before the timeout and yet be old.
                         if (!loop.hasElapsed(askedNs, LONGEST_ROUND_TRIP)) {
-                            readings.add(wallMicros - (askedNs + (loop.nowNs() - askedNs) / 2) / 1000);
+                            long readAtMicros = (askedNs + (loop.nowNs() - askedNs) / 2) / 1000;
+                            readings.add(times.wallMicros() - readAtMicros);
+                            byHost.putIfAbsent(hostOf(source), readings.getLast());
+                            if (times.clusterMicros() != null) {
+                                othersTimes.add(times.clusterMicros() - readAtMicros);
+                            }
                         }
                         closeOne();
                     },
@@ -179,13 +204,30 @@ public final class ClusterClock {
         private void closeOne() {
             open--;
             // A node that has no time yet does not wait for a silent source, since its takeovers wait for the time.
-            if (readings.size() >= QUORUM && (open == 0 || (!isSet() && allAgree(readings)))) {
+            if (!isSet() && readings.size() >= QUORUM && allAgree(readings)) {
+                adopt(readings);
+            } else if (open == 0 && medianMicros == UNSET && spansHosts) {
+                settleByHosts();
+            } else if (open == 0 && readings.size() >= QUORUM) {
                 adopt(readings);
             } else if (open == 0 && !isSet()) {
                 settleForLess();
             }
             if (open == 0) {
                 loop.schedule(isSet() ? PERIOD : PERIOD_WHILE_UNSET, ClusterClock.this::read);
+            }
+        }
+
+        /**
+         * With no last median to break a tie, each host has one vote. Either of two that differ may be the wrong one. Nodes
+         * that were running before know which, and without them this node waits for a third host.
+         */
+        private void settleByHosts() {
+            List<Long> hosts = List.copyOf(byHost.values());
+            List<Long> votes = hosts.size() >= QUORUM || (hosts.size() == 2 && allAgree(hosts)) ? hosts : othersTimes;
+            if (!votes.isEmpty()) {
+                medianMicros = lowerMedian(votes);
+                adopt(votes);
             }
         }
 

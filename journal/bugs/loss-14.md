@@ -1,0 +1,13 @@
+# loss-14: a node that started while a host was down took one wrong clock's time
+
+**Found by** the tester of the core, a model, with three hosts. One was down, one was two hours off, and a writer or a coordinator restarted. Cleanup deleted a write that was 9 s old, under a retention of an hour.
+
+**Cause.** Two sources on each of two hosts made four votes, and a new process had no last median to break the tie. It took the lower, or the host with more processes, and kept that.
+
+**Fix.** For its first time a node gives each host one vote. Between two hosts that differ, it takes the time of the nodes that were running before, which `ReadClock` now carries. If there are none, it waits for a third host.
+
+**Wrong guess.** That the earlier of two clocks expires nothing. A writer dates a segment's end with it, and a coordinator with the right time then finds that end old.
+
+**Test.** `ClusterClockTest.aNodeThatReachesTwoHostsNeverTakesTheWrongOnesTime`.
+
+**Cost.** If every node restarts while one of three hosts is down and another's clock is wrong, takeovers wait until either is mended. Health says that they wait for clocks.
