@@ -97,7 +97,11 @@ final class Delivery {
         if (request.deadlineNs() - loop.nowNs() <= 0) {
             throw Failure.retryable(failure.getMessage());
         }
+        long tried = aliases.version();
         aliases = router.aliases();
+        if (request.sender() != Numbered.Sender.THIS_NODE && mayHaveBeenRefusedSince(tried)) {
+            throw Failure.retryable(failure.getMessage());
+        }
         for (int place = 0; place < acks.length; place++) {
             if (acks[place] != null) {
                 acks[place] = null;
@@ -105,6 +109,13 @@ final class Delivery {
             }
         }
         return deliverRest(request.producer()).exceptionallyCompose(this::startAgain);
+    }
+
+    /** Another node may have refused a copy for want of a write index, which tells its sender that none is ever logged. */
+    private boolean mayHaveBeenRefusedSince(long version) {
+        return names.stream()
+                .flatMap(name -> aliases.formerOf(name).stream())
+                .anyMatch(former -> former.index() == null && former.until() > version);
     }
 
     private CompletableFuture<Done> deliverRest(ProducerId producer) {

@@ -59,6 +59,8 @@ public record ApiError(Detail error, int status) {
         } catch (JacksonException notJson) {
             error = ApiJson.MAPPER.missingNode();
         }
+        String type = error.path("type").asString("");
+        boolean overtaken = type.equals(Failure.OVERTAKEN);
         Failure.Kind kind = switch (status) {
             case 401, 403 -> Failure.Kind.DENIED;
             case 404 -> Failure.Kind.NOT_FOUND;
@@ -70,11 +72,12 @@ public record ApiError(Detail error, int status) {
                 if (status < 500) {
                     yield Failure.Kind.INVALID;
                 }
-                boolean refused = error.path("type").asString("").equals("unavailable_exception");
+                boolean refused = overtaken || type.equals("unavailable_exception");
                 yield refused ? Failure.Kind.RETRYABLE : Failure.Kind.UNKNOWN;
             }
         };
         JsonNode reason = error.path("reason");
-        return new Failure(kind, reason.isString() ? reason.stringValue() : "HTTP status " + status);
+        return new Failure(kind, reason.isString() ? reason.stringValue() : "HTTP status " + status)
+                .as(overtaken ? type : "");
     }
 }

@@ -26,6 +26,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,15 +35,32 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>Requests are spread over the nodes that answer. One that is safe to repeat moves on to another node after a
  * transient failure, a few times and with no pause; waiting for the cluster to recover is up to the caller. A get
- * or a search also goes to another node when its own has stalled for about 100 ms, or is far slower than usual. Every future
+ * or a search also goes to another node when its own has stalled for about 100 ms, or is far slower than usual. An order
+ * states the version that was read before its first copy, so no copy can undo a later order. Every future
  * fails with a {@link Failure}; {@link #await} unwraps it.
  */
 public final class HttpApi implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ANSWERED_ATTEMPTS = 3;
     private static final String JSON = "application/json";
+    private static final String DRY_RUN = "?dry_run";
+    private static final String DECLARE_LOST = "/_declare_lost";
 
-    /** @param hedged whether it only reads, so that two nodes may have it at once */
+    /** The paths that take something other than a {@code GET}, and no order. */
+    private static final Pattern NO_ORDER = Pattern.compile(
+            "/_(doc|create|update|bulk|append|m?search|mget|count|refresh|rejections|log/producers)([/?]|$)");
+
+    /**
+     * What the copies of an order share.
+     *
+     * @param inDoubt whether one of them may have taken effect unheard
+     */
+    private record Copies(long asOf, AtomicBoolean inDoubt) {}
+
+    /**
+     * @param hedged whether it only reads, so that two nodes may have it at once
+     * @param copies null unless it is an order
+     */
     private record Call(
             String method,
             String path,
@@ -50,9 +68,14 @@ public final class HttpApi implements AutoCloseable {
             String accept,
             Duration timeout,
             boolean repeatable,
-            boolean hedged) {
+            boolean hedged,
+            @Nullable Copies copies) {
         Call(String method, String path, byte[] body, String accept, Duration timeout, boolean repeatable) {
-            this(method, path, body, accept, timeout, repeatable, false);
+            this(method, path, body, accept, timeout, repeatable, false, null);
+        }
+
+        Call as(Copies order) {
+            return new Call(method, path, body, accept, timeout, repeatable, hedged, order);
         }
     }
 
@@ -131,7 +154,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** Runs an order's preflight and works out its plan, but stores nothing. */
     public CompletableFuture<SwitchOrder.Preview> preview(SwitchOrder order) {
-        return json("POST", "/_log/switch?dry_run", order, SwitchOrder.Preview.class);
+        return json("POST", "/_log/switch" + DRY_RUN, order, SwitchOrder.Preview.class);
     }
 
     public CompletableFuture<PlanList> plans() {
@@ -184,7 +207,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** Declares that a node which is down, and its disk, will never answer again. */
     public CompletableFuture<DeclaredLost> declareLost(String node) {
-        return json("POST", "/_cluster/nodes/" + escape(node) + "/_declare_lost", null, DeclaredLost.class);
+        return json("POST", "/_cluster/nodes/" + escape(node) + DECLARE_LOST, null, DeclaredLost.class);
     }
 
     public CompletableFuture<SettingList> settings() {
@@ -313,7 +336,7 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> raw(String method, String path, String body, boolean reads) {
-        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads))
+        return send(new Call(method, path, body.getBytes(UTF_8), JSON, TIMEOUT, reads, reads, null))
                 .thenApply(answer ->
                         answer.length == 0 ? ApiJson.MAPPER.missingNode() : ApiJson.decode(answer, JsonNode.class));
     }
@@ -329,6 +352,39 @@ public final class HttpApi implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> send(Call call) {
+        String path = call.path();
+        return call.method().equals("GET")
+                        || call.method().equals("HEAD")
+                        || path.endsWith(DRY_RUN)
+                        || NO_ORDER.matcher(path).find()
+                ? spread(call)
+                : order(call, System.nanoTime());
+    }
+
+    /** An order that is overtaken is given anew, unless it could then take effect twice. */
+    private CompletableFuture<byte[]> order(Call call, long startNs) {
+        // Declaring a member lost may be what the metadata waits for.
+        String path = "/_cluster/version" + (call.path().endsWith(DECLARE_LOST) ? "?local" : "");
+        return json("GET", path, null, MetadataVersion.class).thenCompose(read -> {
+            Copies copies = new Copies(read.version(), new AtomicBoolean());
+            return spread(call.as(copies)).exceptionallyCompose(error -> {
+                if (!isOvertaken(Failure.of(error))) {
+                    return failedFuture(error);
+                }
+                if (copies.inDoubt().get()) {
+                    throw Failure.unknown("the order got no answer, and another about the same thing has landed since;"
+                            + " it may have taken effect before that one, and cannot any more");
+                }
+                return System.nanoTime() - startNs < TIMEOUT.toNanos() ? order(call, startNs) : failedFuture(error);
+            });
+        });
+    }
+
+    private static boolean isOvertaken(Failure failure) {
+        return failure.label().equals(Failure.OVERTAKEN);
+    }
+
+    private CompletableFuture<byte[]> spread(Call call) {
         List<Endpoint> usable = new ArrayList<>();
         List<Endpoint> suspects = new ArrayList<>();
         endpoints.forEach(endpoint -> (endpoint.usable() ? usable : suspects).add(endpoint));
@@ -353,11 +409,14 @@ public final class HttpApi implements AutoCloseable {
     private CompletableFuture<byte[]> attempt(Call call, List<Endpoint> order, int refusalsLeft) {
         Endpoint endpoint = order.getFirst();
         List<Endpoint> rest = order.subList(1, order.size());
-        HttpRequest request = endpoint.request(call.path())
+        HttpRequest.Builder request = endpoint.request(call.path())
                 .header("Accept", call.accept())
                 .header("Content-Type", JSON)
-                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()))
-                .build();
+                .method(call.method(), HttpRequest.BodyPublishers.ofByteArray(call.body()));
+        Copies copies = call.copies();
+        if (copies != null) {
+            request.header(MetadataVersion.HEADER, Long.toString(copies.asOf()));
+        }
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         CompletableFuture<Done> ownEnded = new CompletableFuture<>();
         AtomicBoolean movedOn = new AtomicBoolean();
@@ -379,7 +438,7 @@ public final class HttpApi implements AutoCloseable {
         long sentNs = System.nanoTime();
         int read = call.hedged() ? 1 : 0;
         endpoint.reads.addAndGet(read);
-        endpoint.send(request, call.timeout(), rest.isEmpty())
+        endpoint.send(request.build(), call.timeout(), rest.isEmpty())
                 .handle((response, error) -> {
                     endpoint.reads.addAndGet(-read);
                     if (error == null && response.statusCode() / 100 == 2) {
@@ -388,7 +447,11 @@ public final class HttpApi implements AutoCloseable {
                     Failure failure = error == null
                             ? ApiError.failureOf(response.statusCode(), response.body())
                             : Failure.of(error);
+                    if (copies != null && failure.kind() == Failure.Kind.UNKNOWN) {
+                        copies.inDoubt().set(true);
+                    }
                     boolean again = !rest.isEmpty()
+                            && !isOvertaken(failure)
                             && (error == null
                                     ? failure.isTransient()
                                             && call.repeatable()

@@ -10,11 +10,14 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import java.lang.reflect.Method;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -40,6 +43,14 @@ class HttpApiTest {
 
         @Override
         public CompletableFuture<Reply> answer(HttpServer.Call call) {
+            if (call.uri().startsWith("/_cluster/version")) {
+                return completedFuture(Reply.of(
+                        200, "application/json", ApiJson.encode(new MetadataVersion(versions.incrementAndGet()))));
+            }
+            if (!call.method().equals("GET")) {
+                changes.add(call.method() + " " + call.uri() + " as of "
+                        + call.headers().get(MetadataVersion.HEADER));
+            }
             requests.addAndGet(call.uri().equals("/") ? 0 : 1);
             onRequest.run();
             if (answersProbes && call.uri().equals("/")) {
@@ -53,6 +64,9 @@ class HttpApiTest {
             throw new AssertionError(reason);
         }
     }
+
+    private final AtomicInteger versions = new AtomicInteger();
+    private final List<String> changes = new CopyOnWriteArrayList<>();
 
     @AutoClose
     private final EventLoop loop = new EventLoop("nodes", fatal -> {});
@@ -182,5 +196,76 @@ class HttpApiTest {
             proxy.answer = Reply.of(200, "text/html", "<html>".getBytes(UTF_8));
             assertFails(api.health(), Failure.Kind.UNKNOWN, "not a Health");
         }
+    }
+
+    @Test
+    void everyOrderStatesAVersion() throws ReflectiveOperationException {
+        Map<Class<?>, Object> samples = Map.of(
+                String.class,
+                "x",
+                long.class,
+                1L,
+                int.class,
+                1,
+                boolean.class,
+                true,
+                List.class,
+                List.of(),
+                Map.class,
+                Map.of(),
+                Duration.class,
+                Duration.ZERO,
+                SwitchOrder.class,
+                new SwitchOrder("x", null, null, null, false),
+                BackendList.DrainOrder.class,
+                new BackendList.DrainOrder("x", 1));
+        try (HttpApi api = api(new Node(refusing(Failure.conflict("no"))))) {
+            for (Method method : HttpApi.class.getMethods()) {
+                if (method.getReturnType() == CompletableFuture.class
+                        && !method.getName().equals("call")) {
+                    Object[] arguments = Stream.of(method.getParameterTypes())
+                            .map(samples::get)
+                            .toArray();
+                    assertFails((CompletableFuture<?>) method.invoke(api, arguments), Failure.Kind.CONFLICT, "no");
+                }
+            }
+            assertFails(api.call("DELETE", "/things", ""), Failure.Kind.CONFLICT, "no");
+        }
+        assertThat(changes)
+                .filteredOn(change -> change.endsWith("null"))
+                .containsExactlyInAnyOrder(
+                        "POST /_log/switch?dry_run as of null",
+                        "POST /_log/_rejections as of null",
+                        "POST /x/_refresh as of null",
+                        "POST /x/_search as of null",
+                        "POST /x/_count as of null");
+        assertThat(changes).contains("DELETE /things as of " + versions);
+    }
+
+    private static Reply overtaken() {
+        return refusing(Failure.retryable("another order came first").as(Failure.OVERTAKEN));
+    }
+
+    @Test
+    void anOrderThatIsOvertakenIsGivenAnew() {
+        Node node = new Node(overtaken());
+        node.onRequest = () -> node.answer = changes.size() == 1 ? overtaken() : GREEN;
+        try (HttpApi api = api(node)) {
+            api.revokeToken("feed").join();
+        }
+        assertThat(changes).containsExactly("DELETE /_tokens/feed as of 1", "DELETE /_tokens/feed as of 2");
+    }
+
+    @Test
+    void anOrderKeepsItsVersionOnceItMayHaveLanded() {
+        Node[] nodes = {new Node(GREEN), new Node(GREEN)};
+        for (Node node : nodes) {
+            node.onRequest =
+                    () -> node.answer = changes.size() == 1 ? refusing(Failure.unknown("no answer")) : overtaken();
+        }
+        try (HttpApi api = api(nodes)) {
+            assertFails(api.revokeToken("feed"), Failure.Kind.UNKNOWN, "may have taken effect");
+        }
+        assertThat(changes).containsExactly("DELETE /_tokens/feed as of 1", "DELETE /_tokens/feed as of 1");
     }
 }

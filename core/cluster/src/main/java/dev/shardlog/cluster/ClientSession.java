@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.MemberSeeker.Served;
@@ -22,33 +21,23 @@ final class ClientSession {
         CompletableFuture<Served<Outcome>> send(Stamp stamp, Duration limit);
     }
 
-    private final Loop loop;
     private final long id;
     private final NavigableSet<Long> awaited = new TreeSet<>();
     private long sequence;
 
     ClientSession(Loop loop) {
-        this.loop = loop;
+
         this.id = loop.random().nextLong();
     }
 
-    /** A command that an order has overtaken is issued again, but only while its caller still waits for it. */
     CompletableFuture<Served<Outcome>> issue(Sender sender, long knownVersion, Duration patience) {
         if (awaited.size() >= MAX_AWAITED) {
             return failedFuture(new Failure(Failure.Kind.OVERLOADED, "too many metadata commits are waiting"));
         }
-        long startNs = loop.nowNs();
+
         long number = ++sequence;
         awaited.add(number);
         return sender.send(new Stamp(id, number, awaited.first(), knownVersion), patience)
-                .whenComplete((outcome, error) -> awaited.remove(number))
-                .thenCompose(served -> {
-                    Outcome outcome = served.answer();
-                    return outcome.refusal() != null
-                                    && outcome.refusal().overtaken()
-                                    && !loop.hasElapsed(startNs, patience)
-                            ? issue(sender, outcome.delta().version(), patience.minusNanos(loop.nowNs() - startNs))
-                            : completedFuture(served);
-                });
+                .whenComplete((outcome, error) -> awaited.remove(number));
     }
 }

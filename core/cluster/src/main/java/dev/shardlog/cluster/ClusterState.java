@@ -6,6 +6,8 @@ import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.protocol.Routes;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Wire;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -80,6 +82,11 @@ public record ClusterState(
         Draft draft = new Draft(this, replaysOldLog);
         command.applyTo(draft);
         return draft.finish();
+    }
+
+    /** Whether a command would only make a version. It throws the command's refusal. */
+    public boolean isUnchangedBy(Command command) {
+        return Arrays.equals(Wire.encode(Rows.between(this, apply(command))), Wire.encode(Rows.between(this, this)));
     }
 
     /** False on a node that has not heard from the metadata store yet, whose view has no shards. */

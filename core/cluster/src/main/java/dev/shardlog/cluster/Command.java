@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Command
         permits Command.Create,
+                Command.Ordered,
                 Command.Signed,
                 Command.Noted,
                 Command.Put,
@@ -79,6 +80,15 @@ public sealed interface Command
         }
     }
 
+    /** A request's command. The leader refuses it if an order that it yields to has landed after the version {@code asOf}. */
+    @WireName("Ordered")
+    record Ordered(long asOf, Subjects subjects, Command command) implements Command {
+        @Override
+        public void applyTo(Draft draft) {
+            command.applyTo(draft);
+        }
+    }
+
     /** A command with who gave it and when, for the history. */
     @WireName("Signed")
     record Signed(String by, long atMicros, Command command) implements Command {
@@ -106,6 +116,9 @@ public sealed interface Command
      */
     @WireName("Put")
     record Put(Map<String, Long> expected, Map<String, byte[]> writes, List<String> removals) implements Command {
+        /** It only makes a version. */
+        public static final Put NOTHING = new Put(Map.of(), Map.of(), List.of());
+
         /** Writes one value, unless it has changed since {@code seen}. */
         public static Put replacing(ClusterState seen, String key, byte[] bytes) {
             return new Put(Map.of(key, seen.versionOf(key)), Map.of(key, bytes), List.of());

@@ -52,7 +52,7 @@ public final class MetadataProtocol {
      */
     public record Refusal(Failure.Kind kind, String message, boolean overtaken) {
         public Failure failure() {
-            return new Failure(kind, message);
+            return new Failure(kind, message).as(overtaken ? Failure.OVERTAKEN : "");
         }
     }
 

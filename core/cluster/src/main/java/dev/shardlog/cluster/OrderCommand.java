@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,18 @@ public sealed interface OrderCommand extends Command {
             @Nullable Pacing pacing) implements OrderCommand {
         public Switch(long ifVersion, String to, List<Integer> shards) {
             this(ifVersion, to, shards, null);
+        }
+
+        /**
+         * The unfinished plan of the same order. Storing that anew would release a second canary, or end a pause. A plain
+         * order that runs has neither, and is stored anew so that its writers try the target again.
+         */
+        public Optional<Plan> underWay(ClusterState state) {
+            Pacing pace = requireNonNullElse(pacing, Pacing.AT_ONCE);
+            return Plans.keeping(state, to, shards)
+                    .filter(plan -> plan.pacing().equals(pace)
+                            && (pace.equals(Pacing.AT_ONCE) ? plan.phase() == Plan.Phase.PAUSED : plan.isActive()))
+                    .findAny();
         }
 
         @Override

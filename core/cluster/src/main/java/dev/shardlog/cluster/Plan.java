@@ -21,6 +21,7 @@ import java.util.TreeSet;
  * @param step counts its changes, so that a command made for an earlier one does nothing
  * @param undoneBy the version of the order that rolled it back; 0 until then
  * @param reason why it paused or rolled back by itself; otherwise empty
+ * @param holdLifted whether it was resumed from its hold while its first wave had fallen back
  */
 public record Plan(
         long order,
@@ -32,7 +33,8 @@ public record Plan(
         Phase phase,
         long step,
         long undoneBy,
-        String reason) {
+        String reason,
+        boolean holdLifted) {
     public enum Phase {
         RUNNING,
         PAUSED,
@@ -77,27 +79,26 @@ public record Plan(
         return shards(state).stream().allMatch(shard -> shard.hasArrived() || held.contains(shard.number()));
     }
 
+    /** Whether its order named just these shards, and this target. */
+    boolean moves(List<Integer> numbers, String backend) {
+        return to.equals(backend) && origins.keySet().equals(Set.copyOf(numbers));
+    }
+
     /** Whether it has paused by itself after its first wave. */
     boolean isHolding() {
         return phase == Phase.PAUSED && !reason.isEmpty();
     }
 
     Plan withoutHold() {
-        Pacing unheld = new Pacing(
-                pacing.canary(),
-                pacing.wave(),
-                false,
-                pacing.soakMillis(),
-                pacing.maxP99Millis(),
-                pacing.maxRefusedPercent());
-        return new Plan(order, to, unheld, origins, waves, released, phase, step, undoneBy, reason);
+        return new Plan(order, to, pacing, origins, waves, released, phase, step, undoneBy, reason, true);
     }
 
     Plan next(int nowReleased, Phase now, String why) {
-        return new Plan(order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why);
+        return new Plan(order, to, pacing, origins, waves, nowReleased, now, step + 1, undoneBy, why, holdLifted);
     }
 
     Plan undone(long byOrder, String why) {
-        return new Plan(order, to, pacing, origins, waves, released, Phase.ROLLED_BACK, step + 1, byOrder, why);
+        return new Plan(
+                order, to, pacing, origins, waves, released, Phase.ROLLED_BACK, step + 1, byOrder, why, holdLifted);
     }
 }

@@ -1,13 +1,15 @@
 package dev.shardlog.cluster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The state machine's rules for orders and their plans. */
 final class Plans {
@@ -20,7 +22,12 @@ final class Plans {
         ClusterState before = draft.before;
         long order = draft.order.version();
         NavigableMap<Integer, String> origins = new TreeMap<>();
-        numbers.forEach(number -> origins.put(number, originOf(before.shard(number), to, before)));
+        // Only a repeat, which must not make a rollback forget where its shards came from, looks back past an earlier
+        // order.
+        Map<Long, Plan> repeated = before.plans().stream()
+                .filter(plan -> draft.replaysOldLog() ? plan.to().equals(to) : plan.moves(numbers, to))
+                .collect(toMap(Plan::order, plan -> plan));
+        numbers.forEach(number -> origins.put(number, originOf(before.shard(number), repeated)));
         List<Plan> plans = new ArrayList<>();
         for (Plan plan : before.plans()) {
             if (plan.isActive()
@@ -36,7 +43,11 @@ final class Plans {
                 .map(before::shard)
                 .filter(shard -> !shard.target().equals(to))
                 .toList());
-        plans.add(new Plan(order, to, pacing, origins, waves, Math.min(1, waves.size()), Plan.Phase.RUNNING, 0, 0, ""));
+        // The guard of a repeat could only undo what has finished.
+        boolean repeatsFinished = !draft.replaysOldLog()
+                && keeping(before, to, numbers).anyMatch(plan -> plan.phase() == Plan.Phase.DONE);
+        Plan.Phase phase = repeatsFinished ? Plan.Phase.DONE : Plan.Phase.RUNNING;
+        plans.add(new Plan(order, to, pacing, origins, waves, Math.min(1, waves.size()), phase, 0, 0, "", false));
         draft.plans = List.copyOf(plans);
         numbers.forEach(number -> draft.changeShard(number, shard -> shard.ordered(to, order)));
         draft.note(
@@ -50,18 +61,23 @@ final class Plans {
     static boolean repeatsLatest(ClusterState state, long ifVersion, String to, List<Integer> numbers, Pacing pacing) {
         return state.order().version() == ifVersion + 1
                 && state.plan(ifVersion + 1)
-                        .filter(plan -> plan.to().equals(to)
-                                && plan.pacing().equals(pacing)
-                                && plan.origins().keySet().equals(Set.copyOf(numbers)))
+                        .filter(plan -> plan.moves(numbers, to) && plan.pacing().equals(pacing))
                         .isPresent();
     }
 
-    /** Repeating an order must not make a rollback forget where the shard came from. */
-    private static String originOf(Shard shard, String to, ClusterState state) {
-        return state.plan(shard.order())
-                .filter(earlier -> earlier.to().equals(to))
-                .map(earlier -> earlier.origins().get(shard.number()))
-                .orElse(shard.target());
+    /** The plan, if any, of an earlier order of just these shards to this target, from which no other has taken one. */
+    static Stream<Plan> keeping(ClusterState state, String to, List<Integer> numbers) {
+        return state.plans().stream()
+                .filter(plan -> plan.moves(numbers, to)
+                        && numbers.stream()
+                                .allMatch(number -> state.shard(number).order() == plan.order()));
+    }
+
+    private static String originOf(Shard shard, Map<Long, Plan> repeated) {
+        Plan earlier = repeated.get(shard.order());
+        return earlier == null
+                ? shard.target()
+                : requireNonNull(earlier.origins().get(shard.number()));
     }
 
     static void steer(Draft draft, OrderCommand.Steer command) {
@@ -112,7 +128,7 @@ final class Plans {
         if (plan.released() == plan.waves().size()) {
             return noted(draft, plan.next(plan.released(), Plan.Phase.DONE, ""), "finished");
         }
-        if (plan.released() == 1 && plan.pacing().hold()) {
+        if (plan.released() == 1 && plan.pacing().hold() && !plan.holdLifted()) {
             return noted(
                     draft,
                     plan.next(1, Plan.Phase.PAUSED, "it holds after its first wave"),

@@ -39,7 +39,9 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
             throw Failure.conflict("this needs format " + needed + ", and the cluster is at " + state.format()
                     + "; upgrade every node, and run 'shardlog set format=latest'");
         }
-        if (command instanceof Command.Signed signed) {
+        if (command instanceof Command.Ordered ordered) {
+            requireAllowed(ordered.command(), state);
+        } else if (command instanceof Command.Signed signed) {
             requireAllowed(signed.command(), state);
         } else if (command instanceof Command.Noted noted) {
             requireAllowed(noted.command(), state);

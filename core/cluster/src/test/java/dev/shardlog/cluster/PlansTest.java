@@ -96,4 +96,36 @@ class PlansTest {
         assertThat(state.history()).hasSize(HistoryEvent.KEPT);
         assertThat(state.history().getLast().order()).isEqualTo(state.order().version());
     }
+
+    @Test
+    void aRollbackLeavesWhatAnEarlierOrderHasMoved() {
+        order("b", Pacing.AT_ONCE, 0, 1);
+        steer(1, Turn.ADVANCE);
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        assertThat(targets()).isEqualTo("bbba");
+        steer(2, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("bbaa");
+    }
+
+    @Test
+    void theRepeatOfAFinishedOrderLeavesItsGuardNothingToUndo() {
+        order("b", Pacing.AT_ONCE, 0, 1);
+        steer(1, Turn.ADVANCE);
+        order("b", new Pacing(1, 0, false, 5000, 100, null), 0, 1);
+        assertThat(state.plans()).noneMatch(Plan::isActive);
+        steer(2, Turn.ROLL_BACK);
+        assertThat(targets()).isEqualTo("aaaa");
+    }
+
+    @Test
+    void aPlanIsStillItsOrdersAfterAResumeBeforeItsCanaryHadArrived() {
+        Pacing holding = new Pacing(1, 1, true, 0, 0, null);
+        order("b", holding, 0, 1, 2);
+        steer(1, Turn.ADVANCE);
+        steer(1, Turn.RESUME);
+        assertThat(new OrderCommand.Switch(1, "b", List.of(0, 1, 2), holding).underWay(state))
+                .isPresent();
+        steer(1, Turn.ADVANCE);
+        assertThat(state.plan(1).orElseThrow().phase()).isEqualTo(Plan.Phase.RUNNING);
+    }
 }

@@ -248,7 +248,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         state = State.HANDLING;
         share.release();
         share = requests.hold(whole.length);
-        Call call = new Call(request.method().name(), request.uri(), request.headers(), whole);
+        Call call = new Call(
+                request.method().name(),
+                request.uri(),
+                request.headers(),
+                whole,
+                () -> inputEnded || !channel.isActive());
         CompletableFuture.completedFuture(call)
                 .thenCompose(handler::answer)
                 .whenCompleteAsync(

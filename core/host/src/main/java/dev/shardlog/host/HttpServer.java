@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1 on a loop. Each connection has one request with the handler at a time, so answers are in order. */
@@ -26,8 +27,14 @@ public final class HttpServer implements AutoCloseable {
      * A whole request.
      *
      * @param uri the path and the query, still percent-encoded
+     * @param hungUp whether the client is known by now to have closed the connection, or its own half. Ask on the loop
      */
-    public record Call(String method, String uri, HttpHeaders headers, byte[] body) {}
+    public record Call(String method, String uri, HttpHeaders headers, byte[] body, BooleanSupplier hungUp) {
+        /** One from within the process. */
+        public Call(String method, String uri, HttpHeaders headers, byte[] body) {
+            this(method, uri, headers, body, () -> false);
+        }
+    }
 
     /** A whole answer. The server adds {@code Content-Length} unless it is set, and drops the body after a HEAD. */
     public record Reply(int status, Map<String, String> headers, byte[] body) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.mapping.MappingJson;
@@ -17,6 +18,7 @@ import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Principal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,25 +44,36 @@ public final class IndexClient {
         CompletableFuture<?> fenceAliases(long version, long deadlineNs);
     }
 
+    /** Signs and commits the one change that a request makes, and resends for this long to learn the outcome. */
+    public interface Committer {
+        CompletableFuture<ClusterState> commit(Command command, Duration patience);
+    }
+
     private final Access access;
     private final DocumentClient documents;
     private final NameChanger changer;
     private final Principal caller;
+    private final Committer committer;
 
     public IndexClient(DocumentClient documents, Log log) {
-        this(documents, new NameChanger(documents, new DropFinisher(documents.access, log)), Principal.CLUSTER);
+        this(
+                documents,
+                new NameChanger(documents, new DropFinisher(documents.access, log)),
+                Principal.CLUSTER,
+                documents.access.metadata::commit);
     }
 
-    private IndexClient(DocumentClient documents, NameChanger changer, Principal caller) {
+    private IndexClient(DocumentClient documents, NameChanger changer, Principal caller, Committer committer) {
         this.access = documents.access;
         this.documents = documents;
         this.changer = changer;
         this.caller = caller;
+        this.committer = committer;
     }
 
-    /** The same client, with this caller's rights, and whose changes the history puts down to it. */
-    public IndexClient by(Principal caller) {
-        return new IndexClient(documents, changer, caller);
+    /** The same client, for one request: with its caller's rights, and its way to commit. */
+    public IndexClient by(Principal caller, Committer committer) {
+        return new IndexClient(documents, changer, caller, committer);
     }
 
     /** {@code PUT /INDEX}. */
@@ -73,7 +86,7 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
-                    return changer.changeOnceApplied(caller.name(), change -> {
+                    return changer.changeOnceApplied(committer, change -> {
                         change.create(access.mappings, index, fields);
                         Json.members("aliases", aliases)
                                 .forEach(alias ->
@@ -108,7 +121,7 @@ public final class IndexClient {
                 // An acknowledged write creates its index only when it is applied.
                 .thenCompose(known -> known ? Done.now() : documents.awaitApplied())
                 .thenCompose(ready -> changer.change(
-                        caller.name(),
+                        committer,
                         change -> plainNames(list).stream()
                                 .filter(index -> !evenIfAbsent
                                         || Names.isClearing(change.before(), index)
@@ -188,8 +201,10 @@ public final class IndexClient {
         }
         return added == 0
                 ? completedFuture(state)
-                : access.metadata
-                        .commit(access.mappings.extend(state, mapping.index(), fields))
+                : committer
+                        .commit(
+                                access.mappings.extend(state, mapping.index(), fields),
+                                access.loop.timings().metadataCall())
                         .exceptionally(Access::retryConflict);
     }
 
@@ -232,7 +247,7 @@ public final class IndexClient {
     }
 
     private CompletableFuture<JsonReply> acknowledged(Consumer<NameChange> plan) {
-        return changer.changeOnceApplied(caller.name(), plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
+        return changer.changeOnceApplied(committer, plan).thenApply(done -> JsonReply.of(200, acknowledgement()));
     }
 
     private static ObjectNode acknowledgement() {

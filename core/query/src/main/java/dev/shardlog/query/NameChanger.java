@@ -32,7 +32,7 @@ final class NameChanger {
      * An acknowledged write creates its index only when it is applied. So a plan that misses an index, or gives an alias a
      * name that seems free, waits for that. If it waits in vain, such a write is rejected, on record.
      */
-    CompletableFuture<Done> changeOnceApplied(String by, Consumer<NameChange> plan) {
+    CompletableFuture<Done> changeOnceApplied(IndexClient.Committer by, Consumer<NameChange> plan) {
         return access.read(state -> mayMeetNewIndex(plan, state))
                 .thenCompose(wait -> wait ? documents.awaitApplied().exceptionally(Access::ignore) : Done.now())
                 .thenCompose(ready -> change(by, plan));
@@ -49,7 +49,7 @@ final class NameChanger {
     }
 
     /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
-    CompletableFuture<Done> change(String by, Consumer<NameChange> plan) {
+    CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
         return access.persist(() -> access.metadata.sync().thenCompose(state -> commit(by, plan, state)))
                 .exceptionallyCompose(this::refuse)
                 .thenCompose(commit -> commit.outcome()
@@ -57,14 +57,14 @@ final class NameChanger {
                                 state -> commit.change().redirects() ? complete(commit.command(), state) : Done.now()));
     }
 
-    private CompletableFuture<Commit> commit(String by, Consumer<NameChange> plan, ClusterState state) {
+    private CompletableFuture<Commit> commit(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
         NameChange change = new NameChange(state);
         plan.accept(change);
         long nowMicros = access.metadata.nowMicros();
         Command.Put command = change.command(ProducerId.issue(access.loop, nowMicros));
-        Command signed = new Command.Signed(
-                by, nowMicros, change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command));
-        CompletableFuture<ClusterState> outcome = access.metadata.commit(signed, ReplicaSelector.PATIENCE);
+        CompletableFuture<ClusterState> outcome = by.commit(
+                change.summary().isEmpty() ? command : new Command.Noted(change.summary(), command),
+                ReplicaSelector.PATIENCE);
         return outcome.handle((after, error) -> {
             if (error != null && Failure.of(error).kind() == Failure.Kind.CONFLICT) {
                 throw Failure.retryable(Failure.of(error).getMessage());

@@ -7,6 +7,9 @@ import java.util.concurrent.ExecutionException;
 
 /** An expected error. It crosses the network with its kind and message. Every other exception is fatal. */
 public final class Failure extends RuntimeException {
+    /** The {@link #label} of an order that was refused because a later one had come first. */
+    public static final String OVERTAKEN = "overtaken_exception";
+
     /** What the caller may conclude. */
     public enum Kind {
         /** The segment takes no more appends, ever. */

@@ -15,12 +15,14 @@ import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.gateway.calls.DropLog;
 import dev.shardlog.gateway.calls.NetworkCalls;
 import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.OrderSubjects;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.documents.ActionEndpoints;
 import dev.shardlog.gateway.documents.GetEndpoints;
 import dev.shardlog.gateway.documents.IndexEndpoints;
 import dev.shardlog.gateway.documents.ReplicaEndpoints;
 import dev.shardlog.gateway.documents.SearchEndpoints;
+import dev.shardlog.gateway.http.Arrival;
 import dev.shardlog.gateway.http.Arrivals;
 import dev.shardlog.gateway.http.Authorization;
 import dev.shardlog.gateway.http.Gzip;
@@ -47,6 +49,7 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.IndexClient;
 import dev.shardlog.query.SearchClient;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -55,6 +58,7 @@ import dev.shardlog.runtime.Principal;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -66,6 +70,8 @@ public final class Gateway implements HttpServer.Handler {
     /** The server keeps a body until it is answered, so these limits are also the gateway's admission control. */
     public static final HttpServer.Limits LIMITS = HttpServer.Limits.forBodiesOf(Limits.REQUEST_BYTES);
 
+    private final Loop loop;
+    private final Metadata metadata;
     private final TokenBook tokens;
     private final Offload offload;
     private final Metrics metrics;
@@ -96,11 +102,13 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     Gateway(Loop loop, String node, String token, Metadata metadata, ClusterCalls cluster, SearchClient search) {
+        this.loop = loop;
+        this.metadata = metadata;
         this.tokens = new TokenBook(token, metadata);
         this.offload = new Offload(loop);
         this.gzip = new Gzip(offload, LIMITS);
         this.routes = new RouteTable(offload, gzip);
-        this.arrivals = new Arrivals(loop);
+        this.arrivals = new Arrivals(loop, metadata);
         ReadAdmission admission = new ReadAdmission(loop);
         Surveyor surveyor = new Surveyor(loop, metadata, cluster);
         this.fullDisks = new FullDisks(loop, metadata, surveyor);
@@ -111,60 +119,92 @@ public final class Gateway implements HttpServer.Handler {
         Operators operators = new Operators(loop, metadata);
         SwitchEndpoint switches = new SwitchEndpoint(operators, surveyor, new TargetCheck(loop, cluster, surveyor));
         PlanEndpoints plans = new PlanEndpoints(surveyor, operators);
-        ConsumerEndpoints consumers = new ConsumerEndpoints(metadata, surveyor, offload, operators, tokens::has);
+        ConsumerEndpoints consumers = new ConsumerEndpoints(surveyor, offload, operators, tokens::has);
         ClusterEndpoints nodes = new ClusterEndpoints(node, metadata, cluster, surveyor, offload, operators);
         ReplicaEndpoints replicas = new ReplicaEndpoints(search);
 
         this.about = nodes::about;
         routes.add(ANY_TOKEN, "GET /", call -> completedFuture(about.get()));
         routes.add(MONITOR, "GET /metrics", metrics::scrape);
+        routes.add(ANY_TOKEN, "GET /_cluster/version", nodes::version, "local");
         routes.add(MONITOR, "GET /_cluster/health", nodes::health);
         routes.add(MONITOR, "GET /_cluster/status", nodes::status);
-        routes.add(OPERATE, "POST /_cluster/nodes/{node}/_declare_lost", nodes::declareLost);
+        routes.add(
+                OPERATE,
+                "POST /_cluster/nodes/{node}/_declare_lost",
+                operators.order(OrderSubjects::node, nodes::declareLost));
 
         TokenEndpoints named = new TokenEndpoints(operators, surveyor);
         routes.add(OPERATE, "GET /_tokens", named::list);
-        routes.addWithBody(OPERATE, "PUT /_tokens/{name}", named::create);
-        routes.add(OPERATE, "DELETE /_tokens/{name}", named::revoke);
+        routes.addWithBody(OPERATE, "PUT /_tokens/{name}", operators.order(OrderSubjects::token, named::create));
+        routes.add(OPERATE, "DELETE /_tokens/{name}", operators.order(OrderSubjects::token, named::revoke));
 
         ChangeEndpoints changes = new ChangeEndpoints(operators, surveyor, offload);
-        routes.add(OPERATE, "DELETE /_cluster/nodes/{node}", changes::removeNode);
+        routes.add(OPERATE, "DELETE /_cluster/nodes/{node}", operators.order(OrderSubjects::node, changes::removeNode));
         routes.add(MONITOR, "GET /_log/backends", changes::backends);
-        routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_drain", changes::startDrain);
-        routes.add(OPERATE, "DELETE /_log/backends/{backend}/_drain", changes::cancelDrain);
+        routes.addWithBody(
+                OPERATE,
+                "PUT /_log/backends/{backend}/_drain",
+                operators.order(OrderSubjects::drain, changes::startDrain));
+        routes.add(
+                OPERATE,
+                "DELETE /_log/backends/{backend}/_drain",
+                operators.order(OrderSubjects::backend, changes::cancelDrain));
 
         SettingsEndpoints settings = new SettingsEndpoints(operators, surveyor);
         routes.add(MONITOR, "GET /_log/settings", settings::list);
-        routes.addWithBody(OPERATE, "PUT /_log/settings", settings::set);
+        routes.addWithBody(OPERATE, "PUT /_log/settings", operators.order(OrderSubjects::settings, settings::set));
 
         routes.add(ANY_TOKEN, "GET /_log/routes", shards::routes);
         routes.add(MONITOR, "GET /_log/shards", shards::list, "tails", "shards", "segments");
-        routes.addWithBody(OPERATE, "POST /_log/switch", switches::order, "dry_run");
+        routes.addWithBody(OPERATE, "POST /_log/switch", switches::answer, "dry_run");
         routes.add(MONITOR, "GET /_log/switch", plans::list);
-        routes.addWithBody(OPERATE, "POST /_log/switch/_pause", plans.steering(OrderCommand.Steer.Turn.PAUSE));
-        routes.addWithBody(OPERATE, "POST /_log/switch/_resume", plans.steering(OrderCommand.Steer.Turn.RESUME));
-        routes.addWithBody(OPERATE, "POST /_log/switch/_rollback", plans.steering(OrderCommand.Steer.Turn.ROLL_BACK));
+        routes.addWithBody(
+                OPERATE,
+                "POST /_log/switch/_pause",
+                operators.order(OrderSubjects::switching, plans.steering(OrderCommand.Steer.Turn.PAUSE)));
+        routes.addWithBody(
+                OPERATE,
+                "POST /_log/switch/_resume",
+                operators.order(OrderSubjects::switching, plans.steering(OrderCommand.Steer.Turn.RESUME)));
+        routes.addWithBody(
+                OPERATE,
+                "POST /_log/switch/_rollback",
+                operators.order(OrderSubjects::switching, plans.steering(OrderCommand.Steer.Turn.ROLL_BACK)));
         routes.add(MONITOR, "GET /_log/history", plans::history);
-        routes.addWithBody(OPERATE, "PUT /_log/backends/{backend}/_fallback", plans::exclude);
+        routes.addWithBody(
+                OPERATE,
+                "PUT /_log/backends/{backend}/_fallback",
+                operators.order(OrderSubjects::backend, plans::exclude));
         routes.add(READ, "GET /_log/shards/{shard}/records", records::read, "from", "limit", "wait");
         routes.add(READ, "GET /_log/shards/{shard}/_digest", replicas::digest);
         routes.add(READ, "GET /_log/rejections", replicas::rejections, "index", "from", "limit");
 
         routes.add(MONITOR, "GET /_log/consumers", consumers::list);
-        routes.add(READ, "PUT /_log/consumers/{name}", consumers::register);
-        routes.add(OPERATE, "DELETE /_log/consumers/{name}", consumers::remove);
-        routes.addWithBody(READ, "POST /_log/consumers/{name}/_commit", consumers::commit);
-        routes.addWithBody(OPERATE, "PUT /_log/consumers/{name}/_owner", consumers::assign);
+        routes.add(READ, "PUT /_log/consumers/{name}", operators.order(OrderSubjects::consumer, consumers::register));
+        routes.add(
+                OPERATE, "DELETE /_log/consumers/{name}", operators.order(OrderSubjects::consumer, consumers::remove));
+        routes.addWithBody(
+                READ, "POST /_log/consumers/{name}/_commit", operators.order(OrderSubjects::commit, consumers::commit));
+        routes.addWithBody(
+                OPERATE,
+                "PUT /_log/consumers/{name}/_owner",
+                operators.order(OrderSubjects::consumer, consumers::assign));
 
         routes.add(WRITE, "POST /_log/producers", writes::newProducer);
         routes.addWithBody(WRITE, "POST /{index}/_append", writes::append);
 
         routes.add(READ, "GET,POST /_refresh", replicas::refresh);
         routes.add(READ, "GET,POST /{index}/_refresh", replicas::refresh);
-        IndexEndpoints.addTo(routes, new IndexClient(search.documents(), new DropLog(cluster)));
+        IndexEndpoints.addTo(routes, operators, new IndexClient(search.documents(), new DropLog(cluster)));
         new GetEndpoints(search.documents(), offload).addTo(routes, admission);
         new ActionEndpoints(loop, metadata, cluster, search.documents(), offload).addTo(routes);
         new SearchEndpoints(loop, search.searching(), offload).addTo(routes, admission);
+    }
+
+    /** Each method and path, such as {@code PUT /{index}}. */
+    public List<String> routes() {
+        return routes.all();
     }
 
     @Override
@@ -206,10 +246,11 @@ public final class Gateway implements HttpServer.Handler {
         } catch (Failure refused) {
             return completedFuture(turnAway(refused));
         }
-        RouteTable.Match match = routes.match(request, caller, arrivals.estimateNs());
+        Arrival arrival = arrivals.of(request.hungUp());
+        RouteTable.Match match = routes.match(request, caller, arrival);
         IntConsumer finished = metrics.start(match.route());
-        return completedFuture(match)
-                .thenCompose(matched -> matched.answer().get())
+        return (match.permission() == WRITE ? arrival.admitWrite(loop, metadata) : Done.now())
+                .thenCompose(admitted -> match.answer().get())
                 .exceptionally(error -> Replies.error(explained(match.permission(), Failure.of(error))))
                 .thenCompose(reply -> match.pretty()
                         ? offload.run(reply.body().length, () -> Replies.indented(reply))
@@ -224,7 +265,8 @@ public final class Gateway implements HttpServer.Handler {
 
     @Override
     public boolean onlyReads(HttpServer.Call request) {
-        Permission needed = routes.match(request, Principal.CLUSTER, 0).permission();
+        Permission needed = routes.match(request, Principal.CLUSTER, arrivals.of(request.hungUp()))
+                .permission();
         return needed != WRITE && needed != OPERATE;
     }
 

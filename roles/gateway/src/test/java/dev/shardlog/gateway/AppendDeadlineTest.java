@@ -28,7 +28,7 @@ class AppendDeadlineTest {
     private final World world = new World(1);
     private final SimNode node = world.start("gateway");
     private final FakeCluster cluster = new FakeCluster(node);
-    private final Arrivals arrivals = new Arrivals(node);
+    private final Arrivals arrivals = new Arrivals(node, cluster);
 
     private WriteEndpoints endpoints = new WriteEndpoints(node, cluster, cluster, new Offload(node));
 
@@ -65,7 +65,8 @@ class AppendDeadlineTest {
                 Map.of(),
                 EmptyHttpHeaders.INSTANCE,
                 body.getBytes(UTF_8),
-                arrivals.estimateNs());
+                arrivals.of(() -> false),
+                null);
     }
 
     private void stallFor(Duration stall) {

@@ -177,4 +177,17 @@ class PlansTest {
         assertThat(status().health().reasons())
                 .anyMatch(reason -> reason.endsWith("no consumer holds back cleanup there"));
     }
+
+    @Test
+    void theRepeatOfAPausedOrderFindsItsPlanAndSoDoesItsDryRun() {
+        for (String order : List.of(CANARY, "{'to': 'objects', 'shards': '1'}")) {
+            long stored = post("", order).json().get("order_version").longValue();
+            served.api.pause(stored).join();
+
+            assertThat(post("?dry_run", order).json().at("/plan/state").asString())
+                    .isEqualTo("paused");
+            assertThat(post("", order).json().get("order_version").longValue()).isEqualTo(stored);
+            assertThat(served.api.plans().join().plans().getLast().state()).isEqualTo("paused");
+        }
+    }
 }

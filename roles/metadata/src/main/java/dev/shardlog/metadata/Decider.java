@@ -3,7 +3,6 @@ package dev.shardlog.metadata;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
-import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The leader's rules for a command: whether it may act, and what it changes. They run once, and only here. */
 record Decider(Release release, int sessionCapacity, List<Address> voters) {
     private static final int MAX_REASON_CHARS = 1000;
-    private static final Command NO_CHANGE = new Command.Put(Map.of(), Map.of(), List.of());
+
     private static final Refusal OVERTAKEN =
             new Refusal(Failure.Kind.RETRYABLE, "another order came first, and nothing was changed", true);
     private static final Refusal TOO_LATE =
@@ -50,30 +49,24 @@ record Decider(Release release, int sessionCapacity, List<Address> voters) {
         } catch (RuntimeException refused) {
             refusal = refusal(command, refused);
         }
-        List<String> subjects = refusal == null && yieldsToOrders(command) ? Subjects.of(command) : List.of();
-        if (stamp != null && sessions.isOvertaken(stamp, subjects)) {
-            step = null;
-            refusal = OVERTAKEN;
+        List<String> overtaken = List.of();
+        if (refusal == null && command instanceof Command.Ordered order) {
+            if (sessions.isOvertaken(order)) {
+                step = null;
+                refusal = OVERTAKEN;
+            } else {
+                overtaken = order.subjects().overtakes();
+            }
         }
         List<Long> forgotten = sessions.toForget(sessionCapacity);
-        Sessions.Receipt receipt = stamp == null
-                ? null
-                : new Sessions.Receipt(
-                        stamp,
-                        new Sessions.Verdict(refusal),
-                        refusal == null && command instanceof Command.Signed ? subjects : List.of(),
-                        forgotten);
+        Sessions.Receipt receipt =
+                stamp == null ? null : new Sessions.Receipt(stamp, new Sessions.Verdict(refusal), overtaken, forgotten);
         if (step == null && !forgotten.isEmpty()) {
             // The horizon may pass this version, and clients must be able to learn of one beyond it.
-            step = Patch.between(before.checked(), before.state().apply(NO_CHANGE));
+            step = Patch.between(before.checked(), before.state().apply(Command.Put.NOTHING));
         }
         Decision decision = new Decision(step == null ? null : step.patch(), receipt);
         return new Ruling(decision, before.after(decision, step == null ? before.checked() : step.after()), refusal);
-    }
-
-    /** Someone who heard no answer may have backed out, and must not be overruled by a late copy. */
-    private static boolean yieldsToOrders(Command command) {
-        return command instanceof Command.Signed || command instanceof ConsumerCommand.Subscribe;
     }
 
     private Patch.Step apply(CheckedState before, Command command) {

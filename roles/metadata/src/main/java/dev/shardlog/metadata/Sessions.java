@@ -1,7 +1,9 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.Stamp;
+import dev.shardlog.cluster.Subjects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -57,9 +59,10 @@ record Sessions(NavigableMap<Long, Session> open, long horizon, Map<String, Long
         return stamp.issuedAt() < horizon || stamp.sequence() < sessionOf(stamp).oldestAwaited();
     }
 
-    /** Whether an order about one of its subjects has landed since the command was issued. */
-    boolean isOvertaken(Stamp stamp, List<String> subjects) {
-        return subjects.stream().anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > stamp.issuedAt());
+    /** Whether an order that it yields to has landed since it was given. */
+    boolean isOvertaken(Command.Ordered order) {
+        return order.subjects().yieldsTo().stream()
+                .anyMatch(subject -> orderedAt.getOrDefault(subject, 0L) > order.asOf());
     }
 
     /** The longest idle sessions, if the table has passed its capacity in sessions plus verdicts. */

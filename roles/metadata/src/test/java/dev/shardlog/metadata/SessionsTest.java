@@ -13,8 +13,8 @@ import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Release;
+import dev.shardlog.cluster.Subjects;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -52,8 +52,13 @@ final class SessionsTest {
         return new Command.Put(Map.of(), Map.of(), List.of(key));
     }
 
-    private static Command exclude(boolean excluded) {
-        return new Command.Signed("operator", 0, new OrderCommand.Exclude("objects", excluded));
+    /** As of the version that the first client has. */
+    private Command order(String subject, Command command) {
+        return new Command.Ordered(client.state().version(), Subjects.of(subject), command);
+    }
+
+    private Command exclude(boolean excluded) {
+        return order("objects", new OrderCommand.Exclude("objects", excluded));
     }
 
     private ClusterState commit(MetadataClient through, Command command) {
@@ -156,9 +161,10 @@ final class SessionsTest {
         Wires.Rule slow = wires.drop(message ->
                 message.request() instanceof CommitCommand commit && commit.command() instanceof MemberCommand.Fence);
         CompletableFuture<ClusterState> earlier = client.commit(new MemberCommand.Fence(1), Duration.ofMinutes(1));
-        giveUpOn(exclude(true));
+        Command givenUp = exclude(true);
+        giveUpOn(givenUp);
         commit(client, exclude(false));
-        sent.removeIf(commit -> !commit.command().equals(exclude(true)));
+        sent.removeIf(commit -> !commit.command().equals(givenUp));
         assertThat(lateCopy()).isNotNull();
         slow.lift();
         assertThat(rig.world.await(earlier).backend("objects").excluded()).isFalse();
@@ -171,12 +177,13 @@ final class SessionsTest {
         MetadataClient tenant = roomy.client(busy);
         busy.every(
                 Duration.ofNanos(200_000),
-                () -> busy.detach(tenant.commit(new Command.Signed("tenant", 0, remove("index")))));
+                () -> busy.detach(
+                        tenant.commit(new Command.Ordered(Long.MAX_VALUE, Subjects.of("index"), remove("index")))));
         roomy.runMillis(50);
         MetadataClient operator = roomy.client();
         roomy.world.await(operator.commit(exclude(true)));
-        roomy.world.await(operator.commit(new ConsumerCommand.Subscribe("reader")));
-        ClusterState state = roomy.world.await(operator.commit(new Command.Signed("operator", 0, create("token"))));
+        roomy.world.await(operator.commit(order("reader", new ConsumerCommand.Subscribe("reader"))));
+        ClusterState state = roomy.world.await(operator.commit(order("token", create("token"))));
         assertThat(state.backend("objects").excluded()).isTrue();
         assertThat(state.consumers()).containsOnlyKeys("reader");
         assertThat(state.values()).containsOnlyKeys("token");
@@ -191,8 +198,8 @@ final class SessionsTest {
                         remove("token"))
                 .forEach((givenUp, removal) -> {
                     sent.clear();
-                    giveUpOn(givenUp);
-                    commit(other, new Command.Signed("operator", 0, removal));
+                    giveUpOn(order("it", givenUp));
+                    commit(other, order("it", removal));
                     assertThat(requireNonNull(lateCopy()).overtaken()).isTrue();
                 });
         assertThat(state().consumers()).isEmpty();
@@ -200,10 +207,10 @@ final class SessionsTest {
     }
 
     @Test
-    void ordersThatAreGivenTogetherAllLandOnce() {
-        List<MetadataClient> gateways = List.of(client, other, rig.client());
-        rig.world.await(Futures.all(
-                gateways.stream().map(each -> each.commit(exclude(true))).toList()));
-        assertThat(state().version()).isEqualTo(1 + gateways.size());
+    void ofOrdersThatAreGivenAsOfOneVersionOnlyTheFirstLands() {
+        Command order = exclude(true);
+        commit(client, order);
+        assertThatThrownBy(() -> commit(other, order)).hasMessageContaining("another order came first");
+        assertThat(state().version()).isEqualTo(2);
     }
 }

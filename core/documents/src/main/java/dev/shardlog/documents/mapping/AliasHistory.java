@@ -77,6 +77,11 @@ public final class AliasHistory {
         return stored == null ? 0 : Wire.decode(stored.bytes(), Long.class);
     }
 
+    /** Whether the aliases have had a new version since this version of the metadata. */
+    public static boolean hasChangedSince(ClusterState state, long metadataVersion) {
+        return state.versionOf(VERSION) > metadataVersion;
+    }
+
     /** Adds the next version to a command that takes the names' turn. */
     static void advance(ClusterState state, Map<String, byte[]> writes) {
         writes.put(VERSION, Wire.encode(nextVersion(state)));

@@ -3,15 +3,17 @@ package dev.shardlog.gateway.calls;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Subjects;
 import dev.shardlog.gateway.http.ApiCall;
+import dev.shardlog.gateway.http.Order;
+import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Signs operators' commands, so that the history says who gave them and when. */
+/** Takes requests that change the metadata as {@link Order}s. */
 public final class Operators {
     private static final Duration NOTE_AWAITED = Duration.ofSeconds(2);
     private static final Duration NOTE_RESENT = Duration.ofMinutes(10);
@@ -24,8 +26,12 @@ public final class Operators {
         this.metadata = metadata;
     }
 
+    public RouteTable.Endpoint order(Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
+        return Order.taking(loop, metadata, subjects, endpoint);
+    }
+
     public CompletableFuture<ClusterState> commit(ApiCall call, Command command) {
-        return metadata.commit(signed(call, command));
+        return call.asOrder().commit(command, loop.timings().metadataCall());
     }
 
     /**
@@ -33,16 +39,12 @@ public final class Operators {
      * so the result does not wait long for the line, and does not fail without it.
      */
     public CompletableFuture<Done> note(ApiCall call, String what) {
-        Command line = new Command.Noted(what, new Command.Put(Map.of(), Map.of(), List.of()));
+
         CompletableFuture<Done> waited = new CompletableFuture<>();
         loop.when(
-                loop.within(NOTE_AWAITED, "the history", metadata.commit(signed(call, line), NOTE_RESENT)),
+                loop.within(NOTE_AWAITED, "the history", call.asOrder().record(what, NOTE_RESENT)),
                 state -> waited.complete(Done.DONE),
                 failure -> waited.complete(Done.DONE));
         return waited;
-    }
-
-    private Command signed(ApiCall call, Command command) {
-        return new Command.Signed(call.caller().name(), metadata.nowMicros(), command);
     }
 }

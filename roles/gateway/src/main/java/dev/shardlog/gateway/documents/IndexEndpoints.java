@@ -4,43 +4,62 @@ import static dev.shardlog.gateway.http.Permission.OPERATE;
 import static dev.shardlog.gateway.http.Permission.READ;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 
+import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.OrderSubjects;
+import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.Replies;
 import dev.shardlog.gateway.http.RouteTable;
 import dev.shardlog.query.IndexClient;
 import java.util.List;
+import java.util.function.Function;
 
 /** Indexes, mappings and aliases. The index client reads the bodies and words the answers. */
 public final class IndexEndpoints {
     private IndexEndpoints() {}
 
-    public static void addTo(RouteTable routes, IndexClient indexes) {
+    public static void addTo(RouteTable routes, Operators operators, IndexClient indexes) {
+        Function<ApiCall, IndexClient> by = call -> indexes.by(call.caller(), call.asOrder()::commit);
         routes.addWithBody(
                 WRITE,
                 "PUT /{index}",
-                call -> Replies.of(indexes.by(call.caller()).create(call.variable("index"), call.body())));
+                operators.order(
+                        OrderSubjects::indexes,
+                        call -> Replies.of(by.apply(call).create(call.variable("index"), call.body()))));
         routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
         routes.add(
                 OPERATE,
                 "DELETE /{index}",
-                call -> Replies.of(
-                        indexes.by(call.caller()).delete(call.indexes(), call.flag("ignore_unavailable", false))),
+                operators.order(
+                        OrderSubjects::indexes,
+                        call -> Replies.of(
+                                by.apply(call).delete(call.indexes(), call.flag("ignore_unavailable", false)))),
                 "ignore_unavailable");
         routes.addWithBody(
-                WRITE, "PUT,POST /{index}/_mapping", call -> Replies.of(indexes.extend(call.index(), call.body())));
+                WRITE,
+                "PUT,POST /{index}/_mapping",
+                operators.order(
+                        OrderSubjects::mapping,
+                        call -> Replies.of(by.apply(call).extend(call.index(), call.body()))));
         routes.addWithBody(
                 OPERATE,
                 "POST /_aliases",
-                call -> Replies.of(indexes.by(call.caller()).changeAliases(call.body())));
+                operators.order(
+                        OrderSubjects::aliases,
+                        call -> Replies.of(by.apply(call).changeAliases(call.body()))));
         for (String path : List.of("/{index}/_alias/{name}", "/{index}/_aliases/{name}")) {
             routes.addWithBody(
                     OPERATE,
                     "PUT,POST " + path,
-                    call -> Replies.of(
-                            indexes.by(call.caller()).addAlias(call.indexes(), call.variable("name"), call.body())));
+                    operators.order(
+                            OrderSubjects::aliases,
+                            call -> Replies.of(
+                                    by.apply(call).addAlias(call.indexes(), call.variable("name"), call.body()))));
             routes.add(
                     OPERATE,
                     "DELETE " + path,
-                    call -> Replies.of(indexes.by(call.caller()).removeAliases(call.indexes(), call.variable("name"))));
+                    operators.order(
+                            OrderSubjects::aliases,
+                            call -> Replies.of(by.apply(call).removeAliases(call.indexes(), call.variable("name")))));
         }
         for (String path : List.of("/_mapping", "/{index}/_mapping")) {
             routes.add(READ, "GET " + path, call -> Replies.of(indexes.mapping(call.indexes())));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request that has found its route. Each accessor refuses a value that is not of its type.
  *
- * @param arrivedNs as {@link Arrivals} estimates it
+ * @param order null unless its route takes orders
  */
 public record ApiCall(
         Principal caller,
@@ -23,8 +23,22 @@ public record ApiCall(
         Map<String, String> query,
         HttpHeaders headers,
         byte[] body,
-        long arrivedNs) {
+        Arrival arrival,
+        @Nullable Order order) {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]{1,9})?)(ms|s|m)");
+
+    ApiCall with(Order taken) {
+        return new ApiCall(caller, variables, query, headers, body, arrival, taken);
+    }
+
+    /** The only way for an endpoint to change the metadata. */
+    public Order asOrder() {
+        return requireNonNull(order, "the route does not take orders");
+    }
+
+    public long arrivedNs() {
+        return arrival.estimateNs();
+    }
 
     /** The part of the path that the route calls {@code {name}}. */
     public String variable(String name) {
@@ -63,9 +77,10 @@ public record ApiCall(
 
     public long number(String name, long least, long absent) {
         String text = query.get(name);
-        if (text == null) {
-            return absent;
-        }
+        return text == null ? absent : wholeNumber(name, text, least);
+    }
+
+    static long wholeNumber(String name, String text, long least) {
         if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < least) {
             throw Failure.invalid("'" + name + "' must be a whole number from " + least + " up, not '" + text + "'");
         }

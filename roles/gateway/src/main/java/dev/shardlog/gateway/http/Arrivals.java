@@ -1,9 +1,11 @@
 package dev.shardlog.gateway.http;
 
+import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Estimates when a request reached the node. One that is read just after the loop has stalled may have lain in its
@@ -18,7 +20,11 @@ public final class Arrivals {
     /** A request that did arrive after a long stall must still have time to be written. */
     private static final Duration LONGEST = Duration.ofMillis(1500);
 
+    /** A shorter gap between two looks at the clock is no stall. */
+    private static final Duration LEAST_STALL = Duration.ofMillis(100);
+
     private final Loop loop;
+    private final Metadata metadata;
 
     private record Reading(long atNs, long pausedNs) {}
 
@@ -27,10 +33,22 @@ public final class Arrivals {
     /** The reading before those. */
     private Reading before;
 
-    public Arrivals(Loop loop) {
+    /** @param version of the metadata that the node had before it */
+    private record Stall(long lengthNs, long version, long endedAwakeNs) {}
+
+    /** They are forgotten only as the loop runs, so that one stall does not hide the one before. */
+    private final Deque<Stall> stalls = new ArrayDeque<>();
+
+    private long lookedNs;
+    private long version;
+
+    public Arrivals(Loop loop, Metadata metadata) {
         this.loop = loop;
+        this.metadata = metadata;
+        this.lookedNs = loop.nowNs();
         this.before = read();
         loop.every(TICK, () -> {
+            look();
             remembered.addLast(read());
             while (loop.hasElapsed(remembered.getFirst().atNs(), MEMORY) && remembered.size() > 1) {
                 before = remembered.removeFirst();
@@ -42,8 +60,32 @@ public final class Arrivals {
         return new Reading(loop.nowNs(), loop.pausedNs());
     }
 
-    /** For a request that is being read: now, less the time that the loop has lately lost. */
-    public long estimateNs() {
+    private void look() {
+        long nowNs = loop.nowNs();
+        if (nowNs - lookedNs >= LEAST_STALL.toNanos()) {
+            stalls.addLast(new Stall(nowNs - lookedNs, version, loop.awakeNs()));
+        }
+        while (!stalls.isEmpty() && loop.hasBeenAwake(stalls.getFirst().endedAwakeNs(), MEMORY)) {
+            stalls.removeFirst();
+        }
+        lookedNs = nowNs;
+        version = metadata.state().version();
+    }
+
+    /** For a request that is being read. */
+    public Arrival of(BooleanSupplier hungUp) {
+        look();
+        long longestNs = stalls.stream().mapToLong(Stall::lengthNs).max().orElse(0);
+        return new Arrival(
+                estimateNs(),
+                lookedNs - longestNs,
+                stalls.isEmpty() ? version : stalls.getFirst().version(),
+                !stalls.isEmpty(),
+                hungUp);
+    }
+
+    /** Now, less the time that the loop has lately lost. */
+    private long estimateNs() {
         return loop.nowNs() - Math.clamp(loop.pausedNs() - before.pausedNs(), 0, LONGEST.toNanos());
     }
 }

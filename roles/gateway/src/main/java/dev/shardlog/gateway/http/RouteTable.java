@@ -86,7 +86,14 @@ public final class RouteTable {
                 permission, methods, words[1], RequestTarget.parse(words[1]).path(), parameters, takesBody, endpoint));
     }
 
-    public Match match(HttpServer.Call request, Principal caller, long arrivedNs) {
+    /** Each method and path, such as {@code PUT /{index}}. */
+    public List<String> all() {
+        return routes.stream()
+                .flatMap(route -> route.methods().stream().map(method -> method + " " + route.path()))
+                .toList();
+    }
+
+    public Match match(HttpServer.Call request, Principal caller, Arrival arrival) {
         RequestTarget target;
         try {
             target = RequestTarget.parse(request.uri());
@@ -103,7 +110,7 @@ public final class RouteTable {
                             method + " " + route.path(),
                             route.permission(),
                             pretty,
-                            () -> call(route, target, request, caller, arrivedNs));
+                            () -> call(route, target, request, caller, arrival));
                 }
                 allowed.addAll(route.methods());
             }
@@ -122,7 +129,7 @@ public final class RouteTable {
     }
 
     private CompletableFuture<Reply> call(
-            Route route, RequestTarget target, HttpServer.Call request, Principal caller, long arrivedNs) {
+            Route route, RequestTarget target, HttpServer.Call request, Principal caller, Arrival arrival) {
         route.permission().check(caller);
         for (String parameter : target.query().keySet()) {
             if (!parameter.equals(PRETTY)
@@ -147,7 +154,8 @@ public final class RouteTable {
                         JsonBody.parse(body);
                     }
                     return route.endpoint()
-                            .answer(new ApiCall(caller, variables, target.query(), request.headers(), body, arrivedNs));
+                            .answer(new ApiCall(
+                                    caller, variables, target.query(), request.headers(), body, arrival, null));
                 })
                 .thenCompose(reply -> filter == null
                         ? completedFuture(reply)

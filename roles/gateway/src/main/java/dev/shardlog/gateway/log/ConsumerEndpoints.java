@@ -8,7 +8,6 @@ import dev.shardlog.client.api.ConsumerList.ConsumerView;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.cluster.Holdback;
-import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Subscription;
@@ -33,20 +32,17 @@ import java.util.regex.Pattern;
 public final class ConsumerEndpoints {
     public static final int MAX_CONSUMERS = 256;
 
-    private static final long NO_GENERATION = -1;
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
-    private final Metadata metadata;
     private final Surveyor surveyor;
     private final Offload offload;
     private final Operators operators;
     private final Predicate<String> isToken;
 
-    public ConsumerEndpoints(
-            Metadata metadata, Surveyor surveyor, Offload offload, Operators operators, Predicate<String> isToken) {
+    public ConsumerEndpoints(Surveyor surveyor, Offload offload, Operators operators, Predicate<String> isToken) {
         this.isToken = isToken;
         this.operators = operators;
-        this.metadata = metadata;
+
         this.surveyor = surveyor;
         this.offload = offload;
     }
@@ -77,29 +73,22 @@ public final class ConsumerEndpoints {
                             >= MAX_CONSUMERS) {
                         throw Failure.invalid("there are " + MAX_CONSUMERS + " consumers, which is the limit");
                     }
-                    return metadata.commit(
+                    return operators.commit(
+                            call,
                             new ConsumerCommand.Subscribe(name, call.caller().name()));
                 })
                 .thenApply(state ->
                         Replies.ok(view(state, name, owned(state, name, call), Map.of(), surveyor.nowMicros())));
     }
 
-    /** It commits even if there is no such consumer, which stops a registration that timed out and is still on its way. */
     public CompletableFuture<Reply> remove(ApiCall call) {
         String name = call.variable("name");
-        return surveyor.synced().thenCompose(state -> {
-            checkIsNoIndexer(state, name);
-            Subscription consumer = state.consumers().get(name);
-            long generation = consumer == null ? NO_GENERATION : consumer.generation();
-            return operators
-                    .commit(call, new ConsumerCommand.Unsubscribe(name, generation))
-                    .thenApply(after -> {
-                        if (consumer == null) {
-                            throw noConsumer(name);
-                        }
-                        return Replies.acknowledged();
-                    });
-        });
+        return surveyor.synced()
+                .thenCompose(state -> operators.commit(
+                        call,
+                        new ConsumerCommand.Unsubscribe(
+                                name, changeable(state, name).generation())))
+                .thenApply(state -> Replies.acknowledged());
     }
 
     public CompletableFuture<Reply> assign(ApiCall call) {
@@ -143,11 +132,13 @@ public final class ConsumerEndpoints {
             return surveyor.tails(state, inDoubt)
                     .thenCompose(tails -> {
                         inDoubt.forEach(shard -> checkWithinTail(shard, requireNonNull(positions.get(shard)), tails));
-                        return metadata.commit(new ConsumerCommand.Pass(
-                                name,
-                                consumer.generation(),
-                                positions,
-                                call.caller().name()));
+                        return operators.commit(
+                                call,
+                                new ConsumerCommand.Pass(
+                                        name,
+                                        consumer.generation(),
+                                        positions,
+                                        call.caller().name()));
                     })
                     .thenApply(passed -> Replies.acknowledged());
         });

@@ -3,6 +3,7 @@ package dev.shardlog.gateway.operate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.client.api.DeclaredLost;
+import dev.shardlog.client.api.MetadataVersion;
 import dev.shardlog.cluster.Losses;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
@@ -67,6 +68,11 @@ public final class ClusterEndpoints {
         return Replies.ok(new About(node, "shardlog", id, DIALECT, "The search database whose log moves"));
     }
 
+    public CompletableFuture<Reply> version(ApiCall call) {
+        return (call.flag("local", false) ? completedFuture(metadata.state()) : surveyor.synced())
+                .thenApply(state -> Replies.ok(new MetadataVersion(state.version())));
+    }
+
     public CompletableFuture<Reply> health(ApiCall call) {
         return surveyor.survey()
                 .thenCompose(survey ->
@@ -82,6 +88,7 @@ public final class ClusterEndpoints {
      */
     public CompletableFuture<Reply> declareLost(ApiCall call) {
         String name = call.variable("node");
+        call.asOrder().actWithoutLeader();
         if (name.contains(":")) {
             return cluster.stopWaitingFor(Address.parse(name)).thenCompose(told -> {
                 if (told.isEmpty()) {

@@ -9,7 +9,9 @@ import dev.shardlog.client.api.SwitchOrder;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Pacing;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.gateway.calls.Operators;
+import dev.shardlog.gateway.calls.OrderSubjects;
 import dev.shardlog.gateway.calls.Surveyor;
 import dev.shardlog.gateway.http.ApiCall;
 import dev.shardlog.gateway.http.JsonBody;
@@ -19,6 +21,7 @@ import dev.shardlog.protocol.ShardSet;
 import dev.shardlog.runtime.Failure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes orders to move shards. It only stores them; the coordinator and the writers do the rest. */
@@ -37,20 +40,34 @@ public final class SwitchEndpoint {
         this.targets = targets;
     }
 
-    public CompletableFuture<Reply> order(ApiCall call) {
+    public CompletableFuture<Reply> answer(ApiCall call) {
+        return call.flag("dry_run", false)
+                ? order(call, true)
+                : operators
+                        .order(OrderSubjects::switching, taken -> order(taken, false))
+                        .answer(call);
+    }
+
+    private CompletableFuture<Reply> order(ApiCall call, boolean dryRun) {
         JsonBody body = JsonBody.parse(call.body(), "to", "shards", "if_version", "pace", "force");
         boolean force = body.has("force") && body.flag("force");
-        boolean dryRun = call.flag("dry_run", false);
+
         return surveyor.synced().thenCompose(state -> {
             OrderCommand.Switch command = command(body, state);
+            Optional<Plan> same = underWay(command, state);
+            if (dryRun && same.isPresent()) {
+                return completedFuture(Replies.ok(new SwitchOrder.Preview(
+                        PlanEndpoints.view(state, same.get()),
+                        new SwitchOrder.Check(null, List.of(), null, List.of()))));
+            }
             if (dryRun) {
                 ClusterState planned = state.apply(command);
                 return targets.run(state, command, force, true)
                         .thenApply(check -> Replies.ok(new SwitchOrder.Preview(
                                 PlanEndpoints.views(planned).getLast(), check)));
             }
-            if (command.ifVersion() != state.order().version()) {
-                // It is a resend or it is stale. The state machine tells which, and neither changes anything.
+            if (same.isPresent() || command.ifVersion() != state.order().version()) {
+                // It is a repeat, a resend or stale, and none of those changes anything.
                 return store(call, body, state, List.of(), 1);
             }
             return targets.run(state, command, force, false)
@@ -65,14 +82,26 @@ public final class SwitchEndpoint {
     private CompletableFuture<Reply> store(
             ApiCall call, JsonBody body, ClusterState state, List<String> warnings, int attempts) {
         OrderCommand.Switch command = command(body, state);
-        SwitchOrder.Accepted accepted = new SwitchOrder.Accepted(
-                command.ifVersion() + 1, command.to(), command.shards().size(), warnings);
+        Optional<Plan> same = underWay(command, state);
+        long order = same.map(Plan::order).orElse(command.ifVersion() + 1);
+        Reply accepted = Replies.json(
+                202,
+                ApiJson.encode(new SwitchOrder.Accepted(
+                        order, command.to(), command.shards().size(), warnings)));
+        if (same.isPresent()) {
+            return completedFuture(accepted);
+        }
         return operators
                 .commit(call, command)
-                .thenApply(stored -> Replies.json(202, ApiJson.encode(accepted)))
+                .thenApply(stored -> accepted)
                 .exceptionallyCompose(error -> attempts > 1 && Failure.of(error).kind() == Failure.Kind.CONFLICT
                         ? surveyor.synced().thenCompose(latest -> store(call, body, latest, warnings, attempts - 1))
                         : failedFuture(error));
+    }
+
+    private static Optional<Plan> underWay(OrderCommand.Switch command, ClusterState state) {
+        return command.underWay(state)
+                .filter(plan -> command.ifVersion() == state.order().version());
     }
 
     private static OrderCommand.Switch command(JsonBody body, ClusterState state) {

@@ -16,10 +16,10 @@ export function signOut(why) {
 }
 
 /** Throws an error with the server's reason, `type` and `status`, if it answered. Without cookies, a 401 opens no browser dialog. */
-export async function call(method, path, body) {
+export async function call(method, path, body, headers = {}) {
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json" },
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json", ...headers },
     body: JSON.stringify(body),
     credentials: "omit",
     cache: "no-store",

@@ -38,7 +38,12 @@ async function check() {
   const order = readOrder();
   approve(null);
   report([["quiet", "Every writer is trying the target…"]]);
+  const { order_version } = await call("GET", "/_log/switch");
   const { plan, preflight } = await call("POST", "/_log/switch?dry_run", order);
+  if (plan.order <= order_version) {
+    report([["", `Order ${plan.order} is this switch, and is under way.`]]);
+    return;
+  }
   const passed = preflight.writers.filter(({ outcome }) => outcome === "passed");
   const slowest = Math.max(0, ...passed.map(({ append_micros }) => append_micros));
   const room = preflight.free_bytes === null ? "" : ` There is room for ${size(preflight.free_bytes)}.`;
@@ -59,10 +64,11 @@ async function check() {
 
 /** Without a refusal, nobody can say that a change was not made. */
 async function change(path, body) {
+  const { version } = await call("GET", "/_cluster/version");
   try {
-    return await call("POST", path, body);
+    return await call("POST", path, body, { "Shardlog-As-Of": version });
   } catch (error) {
-    if (error.status < 500 || error.type === "unavailable_exception") {
+    if (error.status < 500 || ["unavailable_exception", "overtaken_exception"].includes(error.type)) {
       throw error;
     }
     throw new Error(`The outcome is unknown, and it may still take effect. Watch the plans above (${error.message}).`);

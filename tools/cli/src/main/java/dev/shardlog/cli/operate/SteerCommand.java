@@ -21,6 +21,9 @@ import picocli.CommandLine.Option;
 
 /** The commands that change a switch which is under way. */
 public abstract class SteerCommand extends CliCommand {
+    /** Orders count from 1. */
+    private static final long NO_ORDER = 0;
+
     private static final String UNSURE = "it may have taken effect; see 'shardlog status'";
 
     @Command(name = "pause", description = "Stop a switch from moving more shards. Its guard goes on watching.")
@@ -62,6 +65,26 @@ public abstract class SteerCommand extends CliCommand {
                     "Order " + plan.order() + " is being rolled back.");
             progress.followRollback(undone);
         }
+
+        /** After a rollback this may be its repeat, which must not go on to another order. */
+        @Override
+        PlanView byDefault(PlanList list) {
+            if (list.find(list.orderVersion()).isPresent()) {
+                return super.byDefault(list);
+            }
+            List<Long> active = list.plans().stream()
+                    .filter(PlanView::isActive)
+                    .map(PlanView::order)
+                    .toList();
+            if (!active.isEmpty()) {
+                throw Failure.invalid("the latest order was a rollback; to roll back one of " + active
+                        + " too, name it with --order");
+            }
+            return list.plans().stream()
+                    .filter(plan -> plan.state().equals("rolled_back"))
+                    .toList()
+                    .getLast();
+        }
     }
 
     @Option(
@@ -81,8 +104,24 @@ public abstract class SteerCommand extends CliCommand {
     @Override
     protected final void run(PrintWriter out) throws IOException, InterruptedException {
         try (HttpApi api = cluster.connect()) {
-            steer(api, choose(patiently(api::plans, "nothing was changed")), new Progress(api, out, json));
+            steer(api, choose(plans(api)), new Progress(api, out, json));
         }
+    }
+
+    /** With nothing to steer, it still stops a switch that got no answer and is on its way. */
+    private PlanList plans(HttpApi api) throws InterruptedException {
+        PlanList list = patiently(api::plans, "nothing was changed");
+        if (order == null ? !list.plans().isEmpty() : list.find(order).isPresent()) {
+            return list;
+        }
+        try {
+            patiently(() -> api.pause(NO_ORDER), "nothing was changed");
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.NOT_FOUND) {
+                throw refused;
+            }
+        }
+        return patiently(api::plans, "nothing was changed");
     }
 
     private static void tell(PlanView plan, String event, Progress progress) {
@@ -102,6 +141,10 @@ public abstract class SteerCommand extends CliCommand {
         if (list.plans().isEmpty()) {
             throw Failure.invalid("no switch has been ordered");
         }
+        return byDefault(list);
+    }
+
+    PlanView byDefault(PlanList list) {
         List<PlanView> active = list.plans().stream().filter(PlanView::isActive).toList();
         if (active.size() > 1) {
             throw Failure.invalid("orders "

@@ -60,25 +60,18 @@ public final class SwitchCommand extends CliCommand {
                         patiently(
                                 () -> api.preview(new SwitchOrder(to, shards, null, pace, force)),
                                 "nothing was ordered"),
+                        before,
                         out);
                 return;
             }
             Progress progress = new Progress(api, out, json);
-            Optional<PlanView> same = before.plans().stream()
-                    .filter(plan -> pace != null && isSame(plan, pace, chosen, count))
-                    .findAny();
+            // Every resend names the same version, so that none can undo an order that came in between.
+            SwitchOrder order = new SwitchOrder(to, shards, before.orderVersion(), pace, force);
+            SwitchOrder.Accepted accepted = patiently(() -> api.orderSwitch(order), "the order may have been stored");
+            Optional<PlanView> same = before.find(accepted.orderVersion());
             if (same.isPresent()) {
-                progress.begin(
-                        same.get().order(),
-                        chosen.size(),
-                        same.get().arrived(),
-                        "found",
-                        "Order " + same.get().order() + " is this switch, and is under way.");
+                progress.begin(same.get().order(), chosen.size(), same.get().arrived(), "found", underWay(same.get()));
             } else {
-                // Every resend names the same version, so that none can undo an order that came in between.
-                SwitchOrder order = new SwitchOrder(to, shards, before.orderVersion(), pace, force);
-                SwitchOrder.Accepted accepted =
-                        patiently(() -> api.orderSwitch(order), "the order may have been stored");
                 progress.begin(
                         accepted.orderVersion(),
                         chosen.size(),
@@ -87,7 +80,7 @@ public final class SwitchCommand extends CliCommand {
                         "Order " + accepted.orderVersion() + " is stored: " + chosen.size() + " shards to " + to + ".");
                 accepted.warnings().forEach(warning -> progress.say("warning", "Warning: " + warning + "."));
             }
-            if (pace == null) {
+            if (pace == null && same.isEmpty()) {
                 progress.followShards(to, chosen);
             } else {
                 progress.followWaves(to, chosen);
@@ -95,26 +88,16 @@ public final class SwitchCommand extends CliCommand {
         }
     }
 
-    /** Ordering such a plan anew would release a second canary, and would end a pause. */
-    private boolean isSame(PlanView plan, SwitchOrder.Pace pace, List<Integer> chosen, int count) {
-        Long soakMillis = pace.soakMillis() == null ? plan.pace().soakMillis() : pace.soakMillis();
-        return plan.isActive()
-                && plan.to().equals(to)
-                && plan.shards() == chosen.size()
-                && plan.named(count).equals(chosen)
-                && plan.pace()
-                        .equals(new SwitchOrder.Pace(
-                                pace.canary(),
-                                pace.wave(),
-                                pace.hold(),
-                                soakMillis,
-                                pace.maxP99Millis(),
-                                pace.maxRefusedPercent()));
+    private static String underWay(PlanView plan) {
+        return "Order " + plan.order() + " is this switch, and is under way.";
     }
 
-    private void preview(SwitchOrder.Preview preview, PrintWriter out) {
+    private void preview(SwitchOrder.Preview preview, PlanList before, PrintWriter out) {
         if (json) {
             out.println(ApiJson.MAPPER.writeValueAsString(preview));
+        } else if (before.find(preview.plan().order()).isPresent()) {
+            out.println(underWay(preview.plan()) + " It is " + Progress.describe(preview.plan()) + ".");
+            out.println("The command would only watch it. Nothing was ordered.");
         } else {
             printPlan(preview.plan(), out);
             out.println();

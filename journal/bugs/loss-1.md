@@ -1,0 +1,47 @@
+# loss-1: a late copy of a request undoes later ones
+
+**Found by** the testers of clients, of the operator's tools, of leads and of suspects, who were models.
+
+**How it showed.** A node was paused with a request in its socket. The client had its answer from another node and went on. The node woke and
+deleted the reloaded index, put a retention of 7d back to 5s, or dropped a new consumer. A stalled link to the metadata did the like.
+
+**Cause.** A command was dated by the version that the gateway had when it committed, and was issued anew when it was overtaken. A request that was refused,
+or found nothing to do, committed nothing, so it stopped no copy.
+
+## The fix
+
+Every route that changes the metadata goes through `Order`, the only way for an endpoint to commit. See [Orders](../../docs/internals/metadata.md#orders).
+
+| Part | Ends |
+|---|---|
+| `HttpApi` and the console read a version once, and state it in every copy | Any delay of their orders. No clock takes part |
+| A request with no version is dated before a stall that it may have lain through | A paused node, even if the connection stays open |
+| Such an order is dropped once its connection is closed | Short timeouts, and a request that TCP or a proxy delivers late together with its end |
+| A refusal or a no-op commits an empty command, and is judged again if an order came between | An order that lands after its undoing, or after its own refusal |
+| Subjects come from the request, and are finer: one for each index, backend and node | Refusals had none. The coordinator's steps no longer overtake an operator |
+| After a stall, a document write or `_append` is dropped if its connection is closed, or if aliases changed during a stall of 2 s | A write that overwrites its successors |
+| `Delivery` does not start again across a time when its alias had no write index | An `_append` that lands after its 400 |
+
+**Where else I looked.** Every route but `GET`, which `LateRequestsTest` now enumerates. `_refresh` commits too, but only raises positions. `declare-lost` can act
+with no leader, so nothing can overtake it: it is refused once it may have waited 2 s, or its caller has gone. The Java producer numbers its writes.
+
+**Wrong turns.** An empty commit after a refusal is not enough: the late order can land between the two, and the caller is told "no such token" of one that exists.
+One subject for all indexes would have refused a slow deletion whenever any tenant made an index. Request ids in the table of sessions would tell a client whether its own
+copy had landed, but each consumer's commit would open a session; a copy that would change nothing succeeds instead.
+
+**Tests.** `LateRequestsTest`, `AbandonedRequestsTest`, `HttpApiTest.everyOrderStatesAVersion`. The simulator's clients now close a connection when they give up.
+The random simulator has no check of its own for late orders.
+
+**Cost,** none of it measured. An order waits 2 ms, and through `HttpApi` takes one more request. A refused or idle order, such as a consumer's commit that moves nothing,
+costs a commit. An order with no version gets 503 if it meets another about the same thing after 2 s, or in the half second after a stall that long. A client that closes
+its half of the connection must state a version. Nodes send a new command; stored data is unchanged.
+
+## What is left
+
+Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from
+a client that has just sent a second `DELETE /products` on purpose. It must carry out that one, so it carries out both. No rule at the node can separate them: stock clients
+send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
+whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
+A stall under 2 s with an open connection counts as prompt too. The way out is the header.
+
+A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. An idempotency key or `if_seq_no` prevents that.

@@ -1,0 +1,56 @@
+package dev.shardlog.gateway.http;
+
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * What a node knows of when a request was sent, and of whether its caller still waits.
+ *
+ * @param estimateNs when it reached the node, for its deadline
+ * @param earliestNs the start of the stall that it may have lain through; otherwise when it was read
+ * @param version of the metadata that the node had then
+ */
+public record Arrival(long estimateNs, long earliestNs, long version, boolean followsStall, BooleanSupplier hungUp) {
+    /** Far below any stock client's timeout. */
+    static final Duration PROMPT = Duration.ofSeconds(2);
+
+    private static final Duration TURN = Duration.ofMillis(1);
+
+    /** Whether it is too soon for a caller that keeps its connection open to have had an answer elsewhere. */
+    boolean isPrompt(Loop loop) {
+        return !loop.hasElapsed(earliestNs, PROMPT);
+    }
+
+    /** A caller that has given up may have had its answer from another node, and gone on to other requests. */
+    void requireCaller() {
+        if (hungUp.getAsBoolean()) {
+            throw Failure.retryable(
+                    "nothing was changed, because the connection was closed before the request was carried out");
+        }
+    }
+
+    /** A write that has lain through a stall could undo later ones, which its caller has sent through other nodes. */
+    public CompletableFuture<Done> admitWrite(Loop loop, Metadata metadata) {
+        return followsStall
+                ? afterNextRead(loop).thenApply(read -> {
+                    requireCaller();
+                    if (!isPrompt(loop) && AliasHistory.hasChangedSince(metadata.state(), version)) {
+                        throw Failure.retryable(
+                                "nothing was changed, because an alias was moved or an index deleted while this node was stalled");
+                    }
+                    return read;
+                })
+                : Done.now();
+    }
+
+    /** Lets the loop read an end of the connection that came with the request. One timer may fire before it reads again. */
+    static CompletableFuture<Done> afterNextRead(Loop loop) {
+        return loop.sleep(TURN).thenCompose(first -> loop.sleep(TURN));
+    }
+}

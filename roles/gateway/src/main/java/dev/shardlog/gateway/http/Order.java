@@ -1,0 +1,145 @@
+package dev.shardlog.gateway.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.client.api.MetadataVersion;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Subjects;
+import dev.shardlog.host.HttpServer.Reply;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A request that changes the metadata. It acts as of when it was sent, so a copy that comes late undoes nothing.
+ *
+ * <p>A caller may state the version that it read before it sent its first copy. Any other request acts as of the latest version
+ * that this node has while it is {@linkplain Arrival#isPrompt prompt}, and only while its connection is open.
+ */
+public final class Order {
+
+    /** A version that nothing overtakes. */
+    private static final long REGARDLESS = Long.MAX_VALUE;
+
+    private final Loop loop;
+    private final Metadata metadata;
+    private final Subjects subjects;
+    private final ApiCall call;
+    private final boolean stated;
+    private long asOf;
+    private boolean needsFence = true;
+
+    private Order(Loop loop, Metadata metadata, Subjects subjects, ApiCall call) {
+        String version = call.header(MetadataVersion.HEADER);
+        this.loop = loop;
+        this.metadata = metadata;
+        this.subjects = subjects;
+        this.call = call.with(this);
+        this.stated = version != null;
+        this.asOf =
+                version == null ? call.arrival().version() : ApiCall.wholeNumber(MetadataVersion.HEADER, version, 0);
+    }
+
+    /** An endpoint that may {@link #commit}. It may be asked twice, if it commits nothing the first time. */
+    public static RouteTable.Endpoint taking(
+            Loop loop, Metadata metadata, Function<ApiCall, Subjects> subjects, RouteTable.Endpoint endpoint) {
+        return call -> new Order(loop, metadata, subjects.apply(call), call).carryOut(endpoint);
+    }
+
+    /** Signs and commits the request's one change. It fails retryably if a later order has overtaken it. */
+    public CompletableFuture<ClusterState> commit(Command command, Duration patience) {
+        if (!stated) {
+            call.arrival().requireCaller();
+        }
+        catchUp();
+
+        return metadata.commit(new Command.Ordered(asOf, subjects, signed(command)), patience)
+                .thenApply(state -> {
+                    needsFence = false;
+                    return state;
+                })
+                .exceptionallyCompose(error -> {
+                    if (!isOvertaken(error)) {
+                        return failedFuture(error);
+                    }
+                    if (!stated && call.arrival().isPrompt(loop)) {
+                        return commit(command, patience);
+                    }
+                    // What overtook it may be a copy of its own, whose answer was lost.
+                    ClusterState state = metadata.state();
+                    return state.isUnchangedBy(command) ? completedFuture(state) : failedFuture(error);
+                });
+    }
+
+    /** Records an order that has taken effect {@linkplain #actWithoutLeader without a leader}, once there is one. */
+    public CompletableFuture<ClusterState> record(String what, Duration patience) {
+        needsFence = false;
+        Command line = signed(new Command.Noted(what, Command.Put.NOTHING));
+        return metadata.commit(new Command.Ordered(REGARDLESS, subjects, line), patience);
+    }
+
+    private Command signed(Command command) {
+        return new Command.Signed(call.caller().name(), metadata.nowMicros(), command);
+    }
+
+    /** For an order that acts while the metadata has no leader, so that nothing can overtake it. */
+    public void actWithoutLeader() {
+        call.arrival().requireCaller();
+        if (!call.arrival().isPrompt(loop)) {
+            throw Failure.retryable("nothing was changed, because the request may have waited too long at this node");
+        }
+        needsFence = metadata.reachable();
+    }
+
+    private void catchUp() {
+        if (!stated && call.arrival().isPrompt(loop)) {
+            asOf = metadata.state().version();
+        }
+    }
+
+    private CompletableFuture<Reply> carryOut(RouteTable.Endpoint endpoint) {
+        // An endpoint may work for longer before it commits, and this node may not have heard of the caller's last
+        // order yet.
+        Loop.Timer caughtUp = loop.schedule(Arrival.PROMPT.dividedBy(2), this::catchUp);
+        return Arrival.afterNextRead(loop)
+                .thenCompose(read -> {
+                    long judgedAt = metadata.state().version();
+                    // What an endpoint throws at once depends on no state, so every copy is refused alike.
+                    CompletableFuture<Reply> answer = endpoint.answer(call);
+                    return answer.handle((reply, error) -> needsFence
+                                    && (error == null || !Failure.of(error).isTransient()))
+                            .thenCompose(idle -> idle ? confirm(answer, judgedAt, endpoint) : answer);
+                })
+                .whenComplete((reply, error) -> caughtUp.cancel());
+    }
+
+    /**
+     * An order that was refused, or found nothing to do, must still overtake those that are on their way. If one has
+     * landed since it was judged, it is judged again once no more can.
+     */
+    private CompletableFuture<Reply> confirm(
+            CompletableFuture<Reply> answer, long judgedAt, RouteTable.Endpoint endpoint) {
+        return fence(judgedAt)
+                .handle((state, error) -> {
+                    if (error != null && !isOvertaken(error)) {
+                        throw Failure.of(error);
+                    }
+                    return error == null;
+                })
+                .thenCompose(
+                        stands -> stands ? answer : fence(REGARDLESS).thenCompose(fenced -> endpoint.answer(call)));
+    }
+
+    private CompletableFuture<ClusterState> fence(long version) {
+        return metadata.commit(new Command.Ordered(version, subjects, Command.Put.NOTHING));
+    }
+
+    private static boolean isOvertaken(Throwable error) {
+        return Failure.of(error).label().equals(Failure.OVERTAKEN);
+    }
+}

@@ -1,0 +1,318 @@
+package dev.shardlog.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.client.api.ApiJson;
+import dev.shardlog.client.api.MetadataVersion;
+import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.host.HttpServer;
+import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A request acts as of when it was sent, so a copy that comes late undoes nothing. A request is written as {@code METHOD PATH BODY}. */
+final class LateRequestsTest {
+    private static final String SLOW = "writer-2";
+    private static final String OTHER = "writer-1";
+    private static final String ALIAS = "POST /_aliases {'actions':[{'%s':{'index':'blue','alias':'shop'}}]}";
+    private static final String DRAIN = "PUT /_log/backends/objects/_drain {'to':'brokers','bytes_per_second':1}";
+
+    /** Those that write documents, or change nothing. */
+    private static final String NO_ORDER =
+            "GET .*|.*/(_doc|_create|_update|_bulk|_append|_m?search|_mget|_count|_refresh|_rejections|producers)(/.*)?";
+
+    /** How the late copy is held up. */
+    enum Delay {
+        /** It states its version, and the network delivers it late. */
+        STATED,
+        /** It lies in the socket of a paused node, and its connection stays open. */
+        PAUSED,
+        /** The network delivers it late, with the end of its connection. */
+        ABANDONED
+    }
+
+    /** After {@code before}, a request is answered, and {@code afterwards} lets its copy do harm. */
+    private record Story(Runnable before, String request, Runnable afterwards) {}
+
+    private record Answer(int status, JsonNode json) {}
+
+    private final World world = new World(1);
+    private final SimCluster cluster =
+            new SimCluster(world, new SimCluster.Shape(2, 3, 1, 2, 3, 1, 1, Duration.ofHours(1)), "brokers");
+
+    LateRequestsTest() {
+        cluster.awaitGreen();
+    }
+
+    private CompletableFuture<Answer> send(String node, String request, HttpHeaders headers, boolean hungUp) {
+        String[] words = (request.replace('\'', '"') + " ").split(" ", 3);
+        HttpServer.Call call = new HttpServer.Call(
+                words[0],
+                words[1],
+                headers.set("Authorization", "Bearer " + SimRoles.TOKEN),
+                words[2].strip().getBytes(UTF_8),
+                () -> hungUp);
+        CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
+        SimNode server = cluster.node(node);
+        server.execute(() -> server.when(cluster.gateway(node).answer(call), reply::complete, server::fail));
+        return reply.thenApply(got -> new Answer(got.status(), ApiJson.MAPPER.readTree(got.body())));
+    }
+
+    private CompletableFuture<Answer> send(String node, String request) {
+        return send(node, request, new DefaultHttpHeaders(), false);
+    }
+
+    private Answer ask(String request) {
+        CompletableFuture<Answer> answer = send(OTHER, request);
+        return world.await(answer).status() == 503 ? ask(request) : answer.join();
+    }
+
+    private Runnable doing(String... requests) {
+        return () -> List.of(requests)
+                .forEach(
+                        request -> assertThat(ask(request).status()).as(request).isLessThan(300));
+    }
+
+    private void stop(String node) {
+        cluster.node(node).kill();
+        world.runUntil(
+                Duration.ofSeconds(10),
+                node + " to be down",
+                () -> !cluster.state().members().get(node).up());
+    }
+
+    /** By route, in the order in which they are told. */
+    private Map<String, Story> stories() {
+        Map<String, Story> all = new LinkedHashMap<>();
+        String token = "PUT /_tokens/feed {'rights':['read']}";
+        all.put("PUT /_tokens/{name}", new Story(doing(), token, doing("DELETE /_tokens/feed")));
+        all.put("DELETE /_tokens/{name}", new Story(doing(), "DELETE /_tokens/feed", doing(token)));
+        all.put(
+                "PUT /_log/settings",
+                new Story(
+                        doing(),
+                        "PUT /_log/settings {'retention':'5s'}",
+                        doing("PUT /_log/settings {'retention':'7d'}")));
+
+        String register = "PUT /_log/consumers/store";
+        String drop = "DELETE /_log/consumers/store";
+        String assign = "PUT /_log/consumers/store/_owner {'token':'%s'}";
+        all.put("PUT /_log/consumers/{name}", new Story(doing(), register, doing(drop)));
+        all.put("DELETE /_log/consumers/{name}", new Story(doing(register), drop, doing(register)));
+        all.put(
+                "PUT /_log/consumers/{name}/_owner",
+                new Story(doing(), assign.formatted("feed"), doing(assign.formatted("cluster"))));
+        Runnable write = doing(IntStream.range(0, 8)
+                .mapToObj(id -> "PUT /rows/_doc/" + id + " {}")
+                .toArray(String[]::new));
+        all.put(
+                "POST /_log/consumers/{name}/_commit",
+                new Story(write, "POST /_log/consumers/store/_commit {'positions':{'0':1}}", doing(drop, register)));
+
+        all.put("PUT /{index}", new Story(doing(), "PUT /blue", doing("DELETE /blue")));
+        all.put("DELETE /{index}", new Story(doing("PUT /blue"), "DELETE /blue", doing("PUT /blue")));
+        all.put("POST /_aliases", new Story(doing(), ALIAS.formatted("add"), doing(ALIAS.formatted("remove"))));
+        for (String method : List.of("PUT", "POST")) {
+            all.put(
+                    method + " /{index}/_mapping",
+                    new Story(
+                            doing(),
+                            method + " /blue/_mapping {'properties':{'a':{'type':'long'}}}",
+                            doing("DELETE /blue", "PUT /blue")));
+        }
+        for (String word : List.of("_alias", "_aliases")) {
+            String route = " /{index}/" + word + "/{name}";
+            String path = " /blue/" + word + "/shop";
+            all.put("DELETE" + route, new Story(doing(), "DELETE" + path, doing("PUT" + path)));
+            all.put("PUT" + route, new Story(doing(), "PUT" + path, doing("DELETE" + path)));
+            all.put("POST" + route, new Story(doing(), "POST" + path, doing("DELETE" + path)));
+        }
+
+        String exclude = "PUT /_log/backends/objects/_fallback {'excluded':%s}";
+        all.put(
+                "PUT /_log/backends/{backend}/_fallback",
+                new Story(doing(), exclude.formatted(true), doing(exclude.formatted(false))));
+        all.put(
+                "PUT /_log/backends/{backend}/_drain",
+                new Story(doing(), DRAIN, doing("DELETE /_log/backends/objects/_drain", exclude.formatted(false))));
+
+        String steer = "POST /_log/switch/_%s {'order':3}";
+        String toBrokers = "POST /_log/switch {'to':'brokers'}";
+        Runnable slowly = doing("POST /_log/switch {'to':'objects','pace':{'canary':1,'soak_millis':600000}}");
+        all.put("POST /_log/switch", new Story(doing(), "POST /_log/switch {'to':'objects'}", doing(toBrokers)));
+        all.put("POST /_log/switch/_rollback", new Story(doing(), steer.formatted("rollback"), slowly));
+        all.put(
+                "POST /_log/switch/_pause",
+                new Story(doing(), steer.formatted("pause"), doing(steer.formatted("resume"))));
+        all.put(
+                "POST /_log/switch/_resume",
+                new Story(doing(), steer.formatted("resume"), doing(steer.formatted("pause"))));
+        Runnable leaveHistory = () -> {
+            write.run();
+            doing(toBrokers).run();
+            world.runFor(Duration.ofSeconds(3));
+        };
+        all.put(
+                "DELETE /_log/backends/{backend}/_drain",
+                new Story(leaveHistory, "DELETE /_log/backends/objects/_drain", doing(DRAIN)));
+
+        all.put("DELETE /_cluster/nodes/{node}", new Story(doing(), "DELETE /_cluster/nodes/broker-1", () -> {
+            cluster.add(Role.BROKER);
+            world.runFor(Duration.ofSeconds(3));
+        }));
+        all.put(
+                "POST /_cluster/nodes/{node}/_declare_lost",
+                new Story(doing(), "POST /_cluster/nodes/broker-3/_declare_lost", () -> stop("broker-3")));
+        return all;
+    }
+
+    @Test
+    void everyRouteThatTakesOrdersHasAStory() {
+        assertThat(cluster.gateway(OTHER).routes())
+                .filteredOn(route -> !route.matches(NO_ORDER))
+                .containsExactlyInAnyOrderElementsOf(stories().keySet());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateCopyOfAnOrderChangesNothing(Delay delay) {
+        stories().forEach((route, story) -> {
+            story.before().run();
+            world.runFor(Duration.ofSeconds(1));
+            HttpHeaders headers = new DefaultHttpHeaders();
+            if (delay == Delay.STATED) {
+                headers.set(
+                        MetadataVersion.HEADER,
+                        ask("GET /_cluster/version").json().get("version").asString());
+            } else if (delay == Delay.PAUSED) {
+                pause();
+            }
+            ask(story.request());
+            story.afterwards().run();
+            world.runFor(Duration.ofMillis(100));
+            JsonNode before = history();
+
+            cluster.node(SLOW).resume();
+            Answer late = world.await(send(SLOW, story.request(), headers, delay == Delay.ABANDONED));
+            assertThat(late.status()).as("%s: %s", route, late).isEqualTo(503);
+            assertThat(late.json().at("/error/reason").asString()).as(route).contains("nothing was changed");
+            assertThat(history()).as(route).isEqualTo(before);
+        });
+    }
+
+    private JsonNode history() {
+        return ask("GET /_log/history").json().get("history");
+    }
+
+    private void pause() {
+        cluster.node(SLOW).pause();
+        world.runFor(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void anOrderThatFindsNothingToDoStopsOneThatIsOnItsWay() {
+        String register = "PUT /_log/consumers/store";
+        doing(register).run();
+        Map.of(
+                        "PUT /_tokens/feed {'rights':['read']}", "DELETE /_tokens/feed",
+                        "PUT /blue", "DELETE /blue",
+                        "DELETE /_log/consumers/store", register,
+                        "POST /_log/switch {'to':'objects'}", "POST /_log/switch/_rollback {'order':1}")
+                .forEach((order, undoing) -> {
+                    Wires.Rule link = holdCommitsOf(SLOW);
+                    assertThat(world.await(send(SLOW, order)).status()).isEqualTo(503);
+                    ask(undoing);
+                    link.lift();
+                    world.runFor(Duration.ofSeconds(1));
+                    assertThat(history()).as(order).isEmpty();
+                    assertThat(ask("GET /blue").status()).isEqualTo(404);
+                });
+    }
+
+    private Wires.Rule holdCommitsOf(String node) {
+        return world.wires()
+                .hold(message -> message.from().equals(node)
+                        && message.request() instanceof CommitCommand commit
+                        && commit.command() instanceof Command.Ordered);
+    }
+
+    @Test
+    void anOrderIsJudgedAgainIfAnotherLandsBeforeItsRefusalIsFinal() {
+        Wires.Rule link = holdCommitsOf(SLOW);
+        CompletableFuture<Answer> revoked = send(SLOW, "DELETE /_tokens/feed");
+        world.runFor(Duration.ofMillis(50));
+        doing("PUT /_tokens/feed {'rights':['read']}").run();
+        link.lift();
+        assertThat(world.await(revoked).status()).isEqualTo(200);
+        assertThat(ask("GET /_tokens").json().get("tokens")).isEmpty();
+    }
+
+    @Test
+    void ordersThatAreGivenTogetherAllLandOnce() {
+        List<Answer> answers = world.await(Futures.all(IntStream.range(1, 9)
+                .mapToObj(
+                        days -> send(days % 2 == 0 ? SLOW : OTHER, "PUT /_log/settings {'retention':'" + days + "d'}"))
+                .toList()));
+        assertThat(answers).allMatch(answer -> answer.status() == 200);
+        assertThat(history()).hasSize(answers.size());
+    }
+
+    @Test
+    void aCopyOfAnOrderThatHasLandedSucceedsWithoutActingAgain() {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .set(MetadataVersion.HEADER, cluster.state().version());
+        for (String node : List.of(SLOW, OTHER)) {
+            assertThat(world.await(send(node, "PUT /_log/settings {'retention':'7d'}", headers, false))
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(history()).hasSize(1);
+    }
+
+    @Test
+    void aWriteThatWasAbandonedInAPausedNodeUndoesNoLaterOne() {
+        pause();
+        doing("PUT /rows/_doc/1 {'stock':1}", "PUT /rows/_doc/1 {'stock':2}").run();
+        cluster.node(SLOW).resume();
+        world.runFor(Duration.ofMillis(100));
+        world.await(send(SLOW, "PUT /rows/_doc/1 {'stock':1}", new DefaultHttpHeaders(), true));
+        assertThat(ask("GET /rows/_doc/1").json().at("/_source/stock").intValue())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void noCopyOfAnAppendIsLoggedAfterItsRefusal(int readAfterMillis) {
+        doing("PUT /blue", "PUT /green", "PUT /blue,green/_alias/shop").run();
+        String append = "POST /shop/_append {'producer':'%s','sequence':1,'writes':[{'op':'upsert','id':'1','doc':{}}]}"
+                .formatted(ask("POST /_log/producers").json().get("producer").asString());
+        // A node's first writes have too short a deadline to outlast a stall.
+        world.await(send(SLOW, append));
+        world.runFor(Duration.ofSeconds(11));
+        pause();
+        assertThat(ask(append).status()).isEqualTo(400);
+        doing("PUT /green/_alias/shop {'is_write_index':true}").run();
+        cluster.node(SLOW).resume();
+        world.runFor(Duration.ofMillis(readAfterMillis));
+        world.await(send(SLOW, append));
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(ask("GET /green/_doc/1").status()).isEqualTo(404);
+    }
+}
