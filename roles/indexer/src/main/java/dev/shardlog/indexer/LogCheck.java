@@ -1,12 +1,18 @@
 package dev.shardlog.indexer;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Finds out whether a partition's log can be replayed from its start. Its futures fail if not. */
 record LogCheck(Loop loop, LogSource log, Worker lane, List<Integer> shards) {
@@ -30,22 +36,34 @@ record LogCheck(Loop loop, LogSource log, Worker lane, List<Integer> shards) {
 
     /** Reads and decodes every record that the shards have now. */
     CompletableFuture<Done> readAll() {
-        return log.tails(shards).thenCompose(tails -> {
+        return tails().thenCompose(tails -> readBelow(tails, record -> true));
+    }
+
+    /** As {@link #readAll}, if there are at most so many and each is {@code wanted}. It waits a while for the writers. */
+    CompletableFuture<Done> readAll(long mostRecords, Predicate<LogRecord> wanted) {
+        return patiently(this::tails)
+                .thenCompose(tails -> Arrays.stream(tails).sum() > mostRecords
+                        ? failedFuture(Failure.conflict("the log is too long"))
+                        : readBelow(tails, wanted));
+    }
+
+    private CompletableFuture<long[]> tails() {
+        return log.tails(shards).thenApply(tails -> {
             if (tails.size() < shards.size()) {
                 throw Failure.retryable("a shard has no writer that can confirm its tail");
             }
-            return readBelow(shards.stream().mapToLong(tails::get).toArray());
+            return shards.stream().mapToLong(tails::get).toArray();
         });
     }
 
-    /** Reads and decodes every record below these positions. */
-    CompletableFuture<Done> readBelow(long[] ends) {
+    private CompletableFuture<Done> readBelow(long[] ends, Predicate<LogRecord> wanted) {
         CompletableFuture<Done> result = new CompletableFuture<>();
-        readOn(ends, 0, 0, result);
+        readOn(ends, wanted, 0, 0, result);
         return result;
     }
 
-    private void readOn(long[] ends, int fromSlot, long from, CompletableFuture<Done> result) {
+    private void readOn(
+            long[] ends, Predicate<LogRecord> wanted, int fromSlot, long from, CompletableFuture<Done> result) {
         int slot = fromSlot;
         long position = from;
         for (; slot < ends.length && position >= ends[slot]; slot++) {
@@ -57,22 +75,27 @@ record LogCheck(Loop loop, LogSource log, Worker lane, List<Integer> shards) {
         }
         int reading = slot;
         loop.when(
-                readPage(shards.get(slot), position),
-                next -> readOn(ends, reading, next, result),
+                readPage(shards.get(slot), position, wanted),
+                next -> readOn(ends, wanted, reading, next, result),
                 result::completeExceptionally);
     }
 
-    private CompletableFuture<Long> readPage(int shard, long from) {
+    private CompletableFuture<Long> readPage(int shard, long from, Predicate<LogRecord> wanted) {
+        return patiently(() -> log.read(shard, from, PAGE_BYTES)
+                .thenCompose(slice -> lane.run(() -> {
+                    List<LogRecord> records = slice.records().get();
+                    if (records.isEmpty()) {
+                        throw Failure.retryable("shard " + shard + " has no record at position " + from);
+                    }
+                    if (!records.stream().allMatch(wanted)) {
+                        throw Failure.conflict("shard " + shard + " has a record that must not be replayed");
+                    }
+                    return slice.next();
+                })));
+    }
+
+    private <T> CompletableFuture<T> patiently(Supplier<CompletableFuture<T>> attempt) {
         long startNs = loop.nowNs();
-        return loop.retry(
-                RETRY_PAUSE,
-                () -> !loop.hasElapsed(startNs, PATIENCE),
-                () -> log.read(shard, from, PAGE_BYTES)
-                        .thenCompose(slice -> lane.run(() -> {
-                            if (slice.records().get().isEmpty()) {
-                                throw Failure.retryable("shard " + shard + " has no record at position " + from);
-                            }
-                            return slice.next();
-                        })));
+        return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, PATIENCE), attempt);
     }
 }

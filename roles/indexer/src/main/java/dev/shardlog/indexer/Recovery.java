@@ -6,10 +6,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Partition;
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.index.files.CheckedFolder;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.IndexStore;
 import dev.shardlog.index.store.StoreOptions;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
@@ -169,13 +171,15 @@ final class Recovery {
                 });
     }
 
-    /** Replicas of 0.2.0 could skip sound writes. While the whole log is there, and short, replaying it brings those back. */
+    /**
+     * Replicas of 0.2.0 could skip sound writes. While the whole log is there, and short, replaying it brings those back. But
+     * one that comes back changes its document's version, and would undo a later write whose condition had held.
+     */
     private CompletableFuture<Opened> replayedIfInherited(Opened own, ClusterState state) {
-        long[] positions = own.store().positions();
-        if (!own.store().isInherited() || Arrays.stream(positions).sum() > MOST_REPLAYED) {
+        if (!own.store().isInherited() || Arrays.stream(own.store().positions()).sum() > MOST_REPLAYED) {
             return completedFuture(own);
         }
-        return log.readBelow(positions)
+        return log.readAll(MOST_REPLAYED, Recovery::isUnconditional)
                 .handle((whole, error) -> error == null)
                 .thenCompose(whole -> !whole
                         ? completedFuture(own)
@@ -184,6 +188,11 @@ final class Recovery {
                                     return Done.DONE;
                                 })
                                 .thenCompose(closed -> startEmpty(state, null)));
+    }
+
+    private static boolean isUnconditional(LogRecord record) {
+        Conditions conditions = Conditions.of(record.write());
+        return conditions == null || conditions.check() == Conditions.Check.NONE;
     }
 
     private CompletableFuture<Opened> rebuild(ClusterState state) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,6 +59,35 @@ class UpgradeTest {
                 .map(replica -> replica.get("documents").intValue())
                 .containsExactly(logIsWhole ? 5 : 4, logIsWhole ? 5 : 4);
         assertThat(rig.await(rig.client.digest(0)).get("agree").booleanValue()).isTrue();
+    }
+
+    @Test
+    void aConditionThatHeldIsNotUndoneByAWriteThatWasSkippedBeforeIt() throws IOException {
+        Rig rig = new Rig(1, 1, 1);
+        rig.keepsWholeLog = true;
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        AtomicBoolean upgraded = new AtomicBoolean();
+        rig.bucket.refuse(call -> !upgraded.get());
+        byte[] unchanged = new Conditions(Conditions.Check.SEQ_NO, 0, Conditions.PRIMARY_TERM, 0).encode();
+        log.add(record(0, "{}"));
+        log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "skipped"), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(
+                2, 0, new Write(Op.DELETE, "shop", "id-0", new byte[0], unchanged), LogRecord.FIRST_RULES));
+        log.add(record(3, "{}"));
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.world.runFor(Duration.ofSeconds(4));
+        rig.nodes.get("indexer-1").kill();
+        Stores.rewriteAsOldRelease(rig, rig.disks.get("indexer-1").open(0));
+        log.set(1, new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
+        upgraded.set(true);
+
+        rig.restart("indexer-1", rig.disks.get("indexer-1"));
+        rig.awaitReady();
+
+        assertThat(rig.await(rig.client.digest(0)).get("replicas"))
+                .map(replica -> replica.get("documents").intValue())
+                .containsExactly(1);
     }
 
     @Test
