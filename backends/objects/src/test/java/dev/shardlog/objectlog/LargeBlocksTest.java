@@ -11,15 +11,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LargeBlocksTest {
-    private static final int BLOCKS = 30;
-    private static final int BLOCK_BYTES = 1 << 20;
+    private static final int BLOCKS = 60;
+    private static final int BLOCK_BYTES = 300 << 10;
 
+    /** The blocks share their objects with those of other shards, so they are read in ranges. */
     @Test
     void readersOfOneByteWaitForRoomForTheirWholeBlock() {
         ObjectTuning tuning = ObjectTuning.DEFAULT.withMemory(56 << 20);
         Scene scene = new Scene(1, tuning);
         TestAppender appender = scene.open(0);
-        scene.write(BLOCKS, BLOCK_BYTES, List.of(appender));
+        scene.write(BLOCKS, BLOCK_BYTES, List.of(appender, scene.open(1), scene.open(2)));
         SimBucket.Rule gets = scene.bucket.hold(
                 call -> call.verb() == SimBucket.Verb.GET && call.key().contains("/o-"));
 

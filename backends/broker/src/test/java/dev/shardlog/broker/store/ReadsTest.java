@@ -42,8 +42,8 @@ final class ReadsTest {
 
     /** What has come off the disk and has not been answered is in the heap. */
     @ParameterizedTest
-    @CsvSource({"1, 200", "13, 16"})
-    void readersOfOneByteAreChargedTheirWholeBlock(int blockMebibytes, int readers) {
+    @CsvSource({"1, 500, 70", "13, 16, 30"})
+    void readersOfOneByteAreChargedTheirWholeBlock(int blockMebibytes, int readers, long mostMebibytes) {
         int blockBytes = storeBlockOf(blockMebibytes << 20).length;
         long before = disk.bytesRead();
         List<Long> inHand = new ArrayList<>();
@@ -56,7 +56,7 @@ final class ReadsTest {
                 .toList()
                 .forEach(world::await);
 
-        assertThat(Collections.max(inHand)).isLessThan(70 << 20);
+        assertThat(Collections.max(inHand)).isLessThan(mostMebibytes << 20);
     }
 
     @Test
