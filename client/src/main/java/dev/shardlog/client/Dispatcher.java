@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * logged write was made before the change was complete. So it and those before it stay with their old index, and the later
  * ones go to the new one, which keeps the producer's order.
  *
- * <p>Writes whose index has been deleted cannot stay, and go to the new one too. No later write may be there before them. So
- * the later calls wait for those that stayed, and a producer that may have got ahead of itself under another name fails.
+ * <p>They stay even if that index has been deleted since, because in another shard they could follow later calls. They are then
+ * {@linkplain Write#orphaned orphaned}, and go the way of the calls around them. Only writes to a free name that an alias has taken
+ * have no old index. They move, unless the producer may have got ahead of itself in the alias's index: then it fails.
  */
 final class Dispatcher implements Flow.Listener {
     /** @param writes those that are in no lane, by place, each with the index that it was last resolved to */
@@ -42,9 +43,6 @@ final class Dispatcher implements Flow.Listener {
     private boolean confirming;
     private boolean draining;
 
-    /** Whether the lanes may hold writes for an index that their name has left. */
-    private boolean hasStayers;
-
     Dispatcher(Loop loop, Router router, ProducerOptions options) {
         this.loop = loop;
         this.router = router;
@@ -57,10 +55,7 @@ final class Dispatcher implements Flow.Listener {
         Failure failure = flow.failure();
         if (failure != null) {
             submission.result.completeExceptionally(failure);
-        } else if (resolvedBy != null
-                && resolvedBy.version() == flow.aliases.version()
-                && held.isEmpty()
-                && !hasStayers) {
+        } else if (resolvedBy != null && resolvedBy.version() == flow.aliases.version() && held.isEmpty()) {
             for (int place = 0; place < submission.size(); place++) {
                 destinations.note(submission.nameOf(place), resolvedBy, submission.number);
             }
@@ -90,7 +85,7 @@ final class Dispatcher implements Flow.Listener {
     @Override
     public void logged(long call) {
         lastLoggedCall = Math.max(lastLoggedCall, call);
-        if (draining || hasStayers) {
+        if (draining) {
             advance();
         }
     }
@@ -118,9 +113,6 @@ final class Dispatcher implements Flow.Listener {
         }
         for (Map.Entry<Long, Held> first = held.firstEntry(); first != null; first = held.firstEntry()) {
             Submission submission = first.getValue().submission();
-            if (submission.number > lastLoggedCall && awaitsStayers()) {
-                return;
-            }
             @Nullable Write[] writes = first.getValue().writes().clone();
             String homeless = resolve(submission, writes);
             if (homeless == null) {
@@ -137,11 +129,6 @@ final class Dispatcher implements Flow.Listener {
         }
     }
 
-    private boolean awaitsStayers() {
-        hasStayers = hasStayers && !flow.lanes().stream().allMatch(ShardQueue::isEmpty);
-        return hasStayers;
-    }
-
     private void redispatch(Held call, @Nullable Write[] writes) {
         Submission submission = call.submission();
         for (int place = 0; place < writes.length; place++) {
@@ -150,8 +137,8 @@ final class Dispatcher implements Flow.Listener {
                     && !write.index()
                             .equals(requireNonNull(call.writes()[place]).index())
                     && destinations.wroteSince(write.index(), submission.number)) {
-                flow.fail(Failure.conflict("the index of [" + submission.nameOf(place)
-                        + "] has been deleted, and its writes" + " would reach [" + write.index()
+                flow.fail(Failure.conflict("[" + submission.nameOf(place)
+                        + "] has become an alias, and its writes would reach [" + write.index()
                         + "] out of order, since this producer writes there too"));
                 return;
             }
@@ -160,7 +147,6 @@ final class Dispatcher implements Flow.Listener {
             Write write = writes[place];
             if (write != null) {
                 destinations.note(submission.nameOf(place), write.index(), submission.number);
-                hasStayers |= !write.index().equals(flow.aliases.indexOf(submission.nameOf(place)));
             }
         }
         held.remove(submission.number);
@@ -204,7 +190,12 @@ final class Dispatcher implements Flow.Listener {
         for (int place = 0; place < writes.length; place++) {
             Write write = writes[place];
             String name = submission.nameOf(place);
-            if (write != null && !(stays && flow.aliases.mayStay(name, write.index()))) {
+            if (write == null || (stays && flow.aliases.mayStay(name, write.index()))) {
+                continue;
+            }
+            if (stays && !(write.index().equals(name) && flow.aliases.wasFree(name))) {
+                writes[place] = write.orphaned();
+            } else {
                 String index = flow.aliases.indexOf(name);
                 if (index == null) {
                     return name;

@@ -387,6 +387,11 @@ public final class ShardLog {
         return queue.released();
     }
 
+    /** The position of the next write that is staged. */
+    public long next() {
+        return queue.next();
+    }
+
     /** How far readers may go in the chain's open segment. Writes past a link that has not committed lie in none yet. */
     public Mark mark() {
         Link link = state.link();

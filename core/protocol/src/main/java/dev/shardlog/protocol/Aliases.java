@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * and says in each {@link Append} which version it used. A writer that knows a later one logs nothing new of it. So a stale
  * copy costs a resend, never a write to the wrong index.
  *
- * @param version rises whenever a name's writes are sent elsewhere, or an index is deleted
+ * @param version rises whenever a name's writes are sent elsewhere, an index is deleted, or a name is reserved for an alias
  * @param byName the names that are or were aliases; any other stands for itself
  */
 public record Aliases(long version, Map<String, Alias> byName) {
@@ -32,8 +32,9 @@ public record Aliases(long version, Map<String, Alias> byName) {
      * Where a name's writes went before the version {@code until}.
      *
      * @param exists whether that index has not been deleted since
+     * @param free whether it never was an index: the alias took a name that nothing had been written to
      */
-    public record Former(@Nullable String index, long until, boolean exists) {}
+    public record Former(@Nullable String index, long until, boolean exists, boolean free) {}
 
     /** @param next the name that the next page starts with; null for the last */
     public record Page(Aliases part, @Nullable String next) {}
@@ -78,6 +79,15 @@ public record Aliases(long version, Map<String, Alias> byName) {
     public boolean mayStay(String name, String index) {
         return index.equals(indexOf(name))
                 || formerOf(name).stream().anyMatch(former -> former.exists() && index.equals(former.index()));
+    }
+
+    /** Whether the name was free when an alias last took it. */
+    public boolean wasFree(String name) {
+        return formerOf(name).stream()
+                .filter(former -> name.equals(former.index()))
+                .findFirst()
+                .map(Former::free)
+                .orElse(false);
     }
 
     public static Failure noWriteIndex(String alias) {

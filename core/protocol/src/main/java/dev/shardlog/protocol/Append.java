@@ -26,7 +26,7 @@ public record Append(byte[] entries, long aliases) implements Request<Append.Ans
         DELAYED,
         /** The writer's queues are full. */
         OVERLOADED,
-        /** The producer's previous entry has not arrived. */
+        /** Something must come first: the producer's previous entry, or a change of names that is under way. */
         OUT_OF_ORDER,
         /** The sequence is an old one, or was used for other content. */
         CONFLICT,

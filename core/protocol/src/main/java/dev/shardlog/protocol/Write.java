@@ -3,6 +3,7 @@ package dev.shardlog.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.shardlog.runtime.Bytes;
+import java.util.Arrays;
 
 /**
  * One command on one document.
@@ -12,6 +13,7 @@ import dev.shardlog.runtime.Bytes;
  */
 public record Write(Op op, String index, String id, byte[] doc, byte[] conditions) {
     private static final byte[] NONE = {};
+    private static final byte[] ORPHANED = {-1};
 
     public static Write of(Op op, String index, String id, byte[] doc) {
         return new Write(op, index, id, doc, NONE);
@@ -36,6 +38,18 @@ public record Write(Op op, String index, String id, byte[] doc, byte[] condition
     /** The same command, on a document of this index. */
     public Write to(String target) {
         return target.equals(index) ? this : new Write(op, target, id, doc, conditions);
+    }
+
+    /**
+     * The same write, for an index that was deleted while it was on its way. It keeps its place in its producer's order, and indexers
+     * reject it, so it neither brings the index back nor reaches a later one of that name.
+     */
+    public Write orphaned() {
+        return new Write(op, index, id, doc, ORPHANED.clone());
+    }
+
+    public boolean isOrphaned() {
+        return Arrays.equals(conditions, ORPHANED);
     }
 
     /** The shard of a document. Stored data depends on this function, so it never changes. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.documents.mapping.Mappings;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
@@ -88,12 +87,6 @@ final class Access {
     <T> CompletableFuture<T> persist(Duration patience, Supplier<CompletableFuture<T>> attempt) {
         long startNs = loop.nowNs();
         return loop.retry(RETRY_PAUSE, () -> !loop.hasElapsed(startNs, patience), attempt);
-    }
-
-    /** Lets only an error that is no {@link Failure} through. */
-    static Done ignore(Throwable error) {
-        var _ = Failure.of(error);
-        return Done.DONE;
     }
 
     /** For a commit that lost a race, and should be made again from a newer state. */

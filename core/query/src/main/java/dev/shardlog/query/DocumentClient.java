@@ -7,6 +7,7 @@ import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Document;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -79,14 +80,17 @@ public final class DocumentClient {
 
     private CompletableFuture<Got> get(ClusterState state, String name, String id) {
         return completedFuture(name)
-                .thenApply(asked -> Names.onlyIndex(state, asked))
-                .thenCompose(index -> gets.get(index, id)
+                .thenApply(asked -> {
+                    WriteRules.checkIndex(asked);
+                    return Names.onlyIndex(state, asked);
+                })
+                .thenCompose(index -> gets.get(Names.presentScope(state, index), id)
                         .thenCompose(found -> found.indexExists()
                                 ? completedFuture(new Got(index, found.document()))
                                 : explainAbsence(name, index)));
     }
 
-    /** Either there is no such name, or it stands for another index by now, or its index is very new. */
+    /** Either there is no such name, or it stands for another index or generation by now, or its index is very new. */
     private CompletableFuture<Got> explainAbsence(String name, String index) {
         return access.metadata.sync().thenApply(state -> {
             var _ = access.mappings.resolve(state, name);

@@ -75,7 +75,7 @@ final class DropFinisher {
         if (attempt == null) {
             attempt = fence(state)
                     .thenCompose(fenced -> drop(
-                            Wire.decode(clearing.bytes(), ProducerId.class),
+                            Drops.producerOf(name, clearing),
                             name,
                             generation,
                             state.shards().size()))
@@ -107,8 +107,7 @@ final class DropFinisher {
     /** All nodes send the drops as the same request, so that each is logged once. A second would do no harm. */
     private CompletableFuture<List<Ack>> drop(ProducerId dropper, String name, int generation, int shards) {
         List<Write> drops = Drops.of(name, generation, shards);
-        ProducerId ofName = new ProducerId(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
-        return log.append(ofName, drops, deadlineNs())
+        return log.append(dropper, drops, deadlineNs())
                 .exceptionallyCompose(error -> Failure.of(error).isTransient()
                         ? failedFuture(error)
                         : log.append(ProducerId.issue(access.loop, access.metadata.nowMicros()), drops, deadlineNs()));

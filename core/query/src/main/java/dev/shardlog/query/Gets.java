@@ -3,8 +3,8 @@ package dev.shardlog.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Network;
 import java.util.HashMap;
 import java.util.List;
@@ -34,17 +34,17 @@ final class Gets {
         this.replicas = new ReplicaSelector(access, network);
     }
 
-    CompletableFuture<IndexerMessages.Found> get(String index, String id) {
-        WriteRules.checkIndex(index);
-        int shard = Write.shardOf(index, id, access.metadata.state().shards().size());
+    CompletableFuture<IndexerMessages.Found> get(String scope, String id) {
+        int shard = Write.shardOf(
+                Names.nameOf(scope), id, access.metadata.state().shards().size());
         CompletableFuture<Long> confirmed = access.persist(() -> tailOf(shard));
         Seen last = seen.get(shard);
         CompletableFuture<IndexerMessages.Found> early = last != null && last.quiet()
-                ? ask(new IndexerMessages.GetDocument(shard, last.tail(), index, id))
+                ? ask(new IndexerMessages.GetDocument(shard, last.tail(), scope, id))
                 : null;
         return confirmed.thenCompose(tail -> {
             seen.put(shard, new Seen(tail, last != null && last.tail() == tail));
-            IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(shard, tail, index, id);
+            IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(shard, tail, scope, id);
             return early == null
                     ? ask(get)
                     : early.thenCompose(found -> found.applied() >= tail ? completedFuture(found) : ask(get));

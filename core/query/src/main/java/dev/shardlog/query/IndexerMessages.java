@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class IndexerMessages {
     private IndexerMessages() {}
 
-    /** Reads a document once every write below {@code tail} has been applied to its shard. */
+    /**
+     * Reads a document once every write below {@code tail} has been applied to its shard.
+     *
+     * @param index the scope of one generation of its name. In any other, the shard does not have this index
+     */
     @Compact
     @WireName("indexer.get-document")
     public record GetDocument(int shard, long tail, String index, String id) implements Request<Found> {}

@@ -10,6 +10,7 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -21,28 +22,28 @@ final class NameChanger {
     private final Access access;
     private final DocumentClient documents;
     private final DropFinisher finisher;
+    private final NameReserver reserver;
 
     NameChanger(DocumentClient documents, DropFinisher finisher) {
         this.access = documents.access;
         this.documents = documents;
         this.finisher = finisher;
+        this.reserver = new NameReserver(documents, finisher);
     }
 
     /**
      * An acknowledged write creates its index only when it is applied. So a plan that misses an index, or gives an alias a
-     * name that seems free, waits for that. If it waits in vain, such a write is rejected, on record.
+     * name that seems free, waits for that, and fails if it waits in vain. No name is reserved yet, so its writes go on meanwhile.
      */
     CompletableFuture<Done> changeOnceApplied(IndexClient.Committer by, Consumer<NameChange> plan) {
         return access.read(state -> mayMeetNewIndex(plan, state))
-                .thenCompose(wait -> wait ? documents.awaitApplied().exceptionally(Access::ignore) : Done.now())
+                .thenCompose(wait -> wait ? documents.awaitApplied() : Done.now())
                 .thenCompose(ready -> change(by, plan));
     }
 
     private static boolean mayMeetNewIndex(Consumer<NameChange> plan, ClusterState state) {
-        NameChange trial = new NameChange(state);
         try {
-            plan.accept(trial);
-            return trial.takesFreeName();
+            return !planned(plan, state).freeNames().isEmpty();
         } catch (Failure refused) {
             return refused.label().equals(Names.noSuchIndex("").label());
         }
@@ -50,16 +51,41 @@ final class NameChanger {
 
     /** It plans again only after a commit is known to have lost. One whose outcome is unknown ends the request. */
     CompletableFuture<Done> change(IndexClient.Committer by, Consumer<NameChange> plan) {
-        return access.persist(() -> access.metadata.sync().thenCompose(state -> commit(by, plan, state)))
+        return access.persist(() -> access.metadata.sync().thenCompose(state -> attempt(by, plan, state)))
                 .exceptionallyCompose(this::refuse)
                 .thenCompose(commit -> commit.outcome()
                         .thenCompose(
                                 state -> commit.change().redirects() ? complete(commit.command(), state) : Done.now()));
     }
 
-    private CompletableFuture<Commit> commit(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
+    private static NameChange planned(Consumer<NameChange> plan, ClusterState state) {
         NameChange change = new NameChange(state);
         plan.accept(change);
+        return change;
+    }
+
+    private CompletableFuture<Commit> attempt(IndexClient.Committer by, Consumer<NameChange> plan, ClusterState state) {
+        NameChange first = planned(plan, state);
+        Set<String> free = first.freeNames();
+        if (free.isEmpty()) {
+            return commit(by, first);
+        }
+        // What would be refused anyway holds up no write.
+        var _ = first.command(new ProducerId(0, 0));
+        return reserver.whileReserved(
+                state,
+                free,
+                reservation -> access.persist(() -> access.metadata.sync().thenCompose(settled -> {
+                    NameChange change = planned(plan, settled);
+                    if (!free.containsAll(change.freeNames())) {
+                        return attempt(by, plan, settled);
+                    }
+                    change.use(reservation);
+                    return commit(by, change);
+                })));
+    }
+
+    private CompletableFuture<Commit> commit(IndexClient.Committer by, NameChange change) {
         long nowMicros = access.metadata.nowMicros();
         Command.Put command = change.command(ProducerId.issue(access.loop, nowMicros));
         CompletableFuture<ClusterState> outcome = by.commit(

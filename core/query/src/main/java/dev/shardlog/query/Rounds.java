@@ -170,10 +170,10 @@ final class Rounds {
         /** A sequence number names one write of a shard, so an equal one means the very source that was found. */
         private CompletableFuture<Done> fetchSource(int scope, int place) {
             Hit hit = parts.get(scope).best().get(place);
-            String index = Names.nameOf(search.scopes().get(scope).index());
+            String index = search.scopes().get(scope).index();
             String id = hit.document().id();
             IndexerMessages.GetDocument get = new IndexerMessages.GetDocument(
-                    Write.shardOf(index, id, state.shards().size()), 0, index, id);
+                    Write.shardOf(Names.nameOf(index), id, state.shards().size()), 0, index, id);
             return ask(again -> get).thenApply(found -> {
                 Document now = found.document();
                 if (now == null || now.seqNo() != hit.document().seqNo()) {

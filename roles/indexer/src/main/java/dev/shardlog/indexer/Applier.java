@@ -4,6 +4,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Mappings;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.writes.Effects;
 import dev.shardlog.documents.writes.Notes;
 import dev.shardlog.documents.writes.Outcome;
@@ -213,11 +214,10 @@ final class Applier {
         return failed;
     }
 
-    /** Reads a document of the index that has this name at the shard's present position. */
-    IndexerMessages.Found get(ClusterState state, int slot, String name, String id) throws IOException {
+    /** Reads a document of a scope, if that is what its name stands for at the shard's present position. */
+    IndexerMessages.Found get(ClusterState state, int slot, String scope, String id) throws IOException {
         requireWhole();
-        String scope = notes.get(slot).scopeOf(name);
-        return scope == null
+        return !scope.equals(notes.get(slot).scopeOf(Names.nameOf(scope)))
                 ? new IndexerMessages.Found(false, null, positions[slot])
                 : new IndexerMessages.Found(
                         mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);

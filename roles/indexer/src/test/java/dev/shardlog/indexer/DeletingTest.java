@@ -11,6 +11,7 @@ import dev.shardlog.protocol.Write;
 import dev.shardlog.query.DocumentClient;
 import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
+import dev.shardlog.query.RejectionFinder;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.runtime.Wire;
 import dev.shardlog.testkit.Wires;
@@ -153,8 +154,22 @@ class DeletingTest {
         assertThat(got.document()).isNotNull();
     }
 
-    /** Holds up a read of an alias until the index that it was resolved to has been replaced and dropped. */
+    @Test
+    void norDoesItReadALaterIndexOfTheOldName() {
+        DocumentClient.Got got = overtakenBySwap(
+                IndexerMessages.GetDocument.class,
+                () -> rig.client.documents().get("shop", "id-0"),
+                () -> rig.create("shop-1", "{}"));
+        assertThat(got.index()).isEqualTo("shop-2");
+        assertThat(got.document()).isNotNull();
+    }
+
     private <T> T overtakenBySwap(Class<?> message, Supplier<CompletableFuture<T>> read) {
+        return overtakenBySwap(message, read, () -> {});
+    }
+
+    /** Holds up a read of an alias until the index that it was resolved to has been replaced and dropped. */
+    private <T> T overtakenBySwap(Class<?> message, Supplier<CompletableFuture<T>> read, Runnable afterSwap) {
         fill("shop-1", 4, "{\"v\":1}");
         fill("shop-2", 8, "{\"v\":2}");
         rig.refresh("shop-1");
@@ -165,6 +180,7 @@ class DeletingTest {
         held.stopMatching();
 
         aliases("{'add':{'index':'shop-2','alias':'shop'}},{'remove_index':{'index':'shop-1'}}");
+        afterSwap.run();
         rig.world.runFor(Duration.ofSeconds(3));
         assertThat(answer).isNotDone();
         held.lift();
@@ -186,5 +202,21 @@ class DeletingTest {
         assertThat(rig.count("shop", "{\"match_all\":{}}")).isEqualTo(8);
         assertThat(rig.get("shop", "id-0").at("/_source/v").intValue()).isEqualTo(2);
         assertReplicasHold(8);
+    }
+
+    @Test
+    void anOrphanedWriteIsOnRecordAndMakesNoIndex() {
+        fill("shop", 4, "{}");
+        delete("shop");
+        rig.appendAll(IntStream.range(0, 40)
+                .mapToObj(i -> i < 20
+                        ? Write.upsert("other", "id-" + i, "{}")
+                        : Write.upsert("shop", "id-" + i, "{}").orphaned())
+                .toList());
+        assertReplicasHold(20);
+        assertThatThrownBy(() -> rig.get("shop", "id-30")).hasMessage("no such index [shop]");
+        JsonNode rejections = rig.await(rig.client.rejections().page("shop", RejectionFinder.Cursor.FIRST, 1));
+        assertThat(rejections.get("total").intValue()).isEqualTo(20);
+        assertThat(rejections.at("/rejections/0/reason").asString()).contains("deleted while the write was on its way");
     }
 }

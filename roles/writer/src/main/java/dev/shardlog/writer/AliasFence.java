@@ -4,23 +4,39 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.AliasHistory;
+import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Aliases;
-import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Append.Verdict;
+import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps out new entries whose senders resolved names by older {@link Aliases} than this writer knows. */
+/**
+ * Sees that a write is logged only where its name means what its sender took it to mean. It keeps out new entries whose senders
+ * resolved names by other {@link Aliases} than this writer knows, and writes to {@linkplain Reservations reserved} names. A write to
+ * a name that is being deleted goes behind its shard's drop.
+ */
 final class AliasFence {
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
+    private final DueDrops drops = new DueDrops();
+
+    /** While names are reserved: the position below which each log may hold writes to them. */
+    private final Map<ShardLog, Long> reservedFrom = new HashMap<>();
+
     private Aliases aliases = Aliases.NONE;
     private NavigableMap<String, Aliases.Alias> sorted = new TreeMap<>();
+    private Set<String> reserved = Set.of();
 
     AliasFence(OwnedShards shards) {
         this.shards = shards;
@@ -33,15 +49,45 @@ final class AliasFence {
 
     /** Call it in the same turn that gives up the shards which this state has taken away, or a refusal would not bind their next owner. */
     void follow(ClusterState state) {
+        drops.follow(state);
+        reserved = Reservations.names(state);
         Aliases latest = history.of(state);
         if (latest.version() != aliases.version()) {
             aliases = latest;
             sorted = new TreeMap<>(latest.byName());
+            for (OwnedShard shard : shards.all()) {
+                ShardLog log = shard.log();
+                if (log != null) {
+                    reservedFrom.put(log, log.next());
+                }
+            }
+        }
+        if (reserved.isEmpty()) {
+            reservedFrom.clear();
         }
     }
 
-    boolean isStale(Append append) {
-        return append.aliases() < aliases.version();
+    /**
+     * Stages the drops that must come before an entry, and returns why it cannot be logged as a new one, if so. Call it in the
+     * turn in which the log is offered the entry.
+     *
+     * @param version that of the aliases which its sender used
+     */
+    @Nullable
+    Verdict admit(ShardLog log, Entry entry, long version) {
+        if (version != aliases.version()) {
+            // A later version may have ended a name's generation, whose drop this writer does not know to be due.
+            return version < aliases.version() ? Verdict.STALE : Verdict.OUT_OF_ORDER;
+        }
+        if (reserved.isEmpty() && drops.isEmpty()) {
+            return null;
+        }
+        boolean waits = entry.writes().stream()
+                .filter(write -> write.op().isForDocument())
+                .map(Write::index)
+                .distinct()
+                .anyMatch(name -> reserved.contains(name) || !drops.stage(name, log));
+        return waits ? Verdict.OUT_OF_ORDER : null;
     }
 
     private Aliases.Page pageFrom(String name) {
@@ -61,7 +107,10 @@ final class AliasFence {
         List<LastEntries.Last> found = new ArrayList<>();
         for (int shard : asked.shards()) {
             ShardLog log = shards.writableLog(shard);
-            LastEntries.Last last = log == null ? null : log.lastEntry(asked.producer());
+            // Whoever has reserved a name goes on to ask for the tails, which must cover every write to it.
+            LastEntries.Last last = log == null || log.tail() < reservedFrom.getOrDefault(log, 0L)
+                    ? null
+                    : log.lastEntry(asked.producer());
             if (last != null) {
                 found.add(last);
             }

@@ -23,7 +23,6 @@ final class Intake {
     private final Loop loop;
     private final Metadata metadata;
     private final OwnedShards shards;
-    private final AliasFence fence;
     private final long limitBytes;
     private final long keyLimit;
     private final Trigger send;
@@ -36,11 +35,10 @@ final class Intake {
     private long refusals;
     private long keys;
 
-    Intake(Loop loop, Metadata metadata, OwnedShards shards, AliasFence fence, WriterTuning tuning) {
+    Intake(Loop loop, Metadata metadata, OwnedShards shards, WriterTuning tuning) {
         this.loop = loop;
         this.metadata = metadata;
         this.shards = shards;
-        this.fence = fence;
         this.limitBytes = tuning.unreleasedBytes();
         this.keyLimit = tuning.keys();
         this.send = new Trigger(loop, Duration.ZERO, this::sendNews);
@@ -60,7 +58,6 @@ final class Intake {
         }
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
-        boolean stale = fence.isStale(append);
         for (int place = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
             try {
@@ -77,11 +74,7 @@ final class Intake {
                 heldBytesAtMost += hasRoom ? entry.size() : 0;
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(
-                        entry,
-                        reply,
-                        place,
-                        !hasRoom ? Verdict.OVERLOADED : stale ? Verdict.STALE : refusalOfKey(entry));
+                shard.offer(entry, append.aliases(), reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
             }
         }
         return reply.last();

@@ -22,7 +22,11 @@ final class OwnedShard {
     }
 
     private record Parked(
-            Entry entry, Reply reply, int place, @Nullable Verdict refusal) {}
+            Entry entry,
+            long aliases,
+            Reply reply,
+            int place,
+            @Nullable Verdict refusal) {}
 
     final int number;
     final int epoch;
@@ -41,6 +45,7 @@ final class OwnedShard {
     /** The furthest position that a reader has asked for during its takeover. */
     long furthestRead;
 
+    private final AliasFence fence;
     private final ArrayDeque<Parked> parked = new ArrayDeque<>();
     private long parkedBytes;
     private @Nullable ShardLog log;
@@ -49,7 +54,8 @@ final class OwnedShard {
     private Phase phase = Phase.SEALING;
     private @Nullable Long doubtedNs;
 
-    OwnedShard(int number, int epoch, Meter meter, Progress progress) {
+    OwnedShard(int number, int epoch, Meter meter, Progress progress, AliasFence fence) {
+        this.fence = fence;
         this.progress = progress;
         this.meter = meter;
         this.number = number;
@@ -94,17 +100,23 @@ final class OwnedShard {
     }
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
-    void offer(Entry entry, Reply reply, int place, @Nullable Verdict refusal) {
+    void offer(Entry entry, long aliases, Reply reply, int place, @Nullable Verdict refusal) {
         ShardLog writable = writableLog();
         if (writable != null) {
-            writable.offer(entry, reply, place, refusal);
+            writable.offer(entry, reply, place, judge(writable, entry, aliases, refusal));
         } else if (refusal != Verdict.OVERLOADED) {
             // A copy, so that the bytes counted are all that stays reachable.
-            parked.addLast(new Parked(entry.copy(), reply, place, refusal));
+            parked.addLast(new Parked(entry.copy(), aliases, reply, place, refusal));
             parkedBytes += entry.size();
         } else {
             reply.refuse(place, Verdict.OVERLOADED);
         }
+    }
+
+    /** The names are checked only now, since they may have changed while the entry was parked. */
+    private @Nullable Verdict judge(ShardLog open, Entry entry, long aliases, @Nullable Verdict refusal) {
+        Verdict ofNames = refusal == Verdict.OVERLOADED ? null : fence.admit(open, entry, aliases);
+        return ofNames == null ? refusal : ofNames;
     }
 
     void observe(Chain chain) {
@@ -117,7 +129,11 @@ final class OwnedShard {
     void unparkAll() {
         while (log != null && log.isWritable() && !parked.isEmpty()) {
             Parked first = unpark();
-            log.offer(first.entry(), first.reply(), first.place(), first.refusal());
+            log.offer(
+                    first.entry(),
+                    first.reply(),
+                    first.place(),
+                    judge(log, first.entry(), first.aliases(), first.refusal()));
         }
     }
 

@@ -83,7 +83,7 @@ public final class Writer {
         this.steer = new Trigger(loop, Duration.ofMillis(5), this::steer);
         this.steering = new SegmentPolicy(loop, metadata, backends, fallback, tuning, steer::request);
         this.linker = new Linker(loop, metadata, shards);
-        this.intake = new Intake(loop, metadata, shards, aliases, tuning);
+        this.intake = new Intake(loop, metadata, shards, tuning);
         this.cache = new TailCache(tuning.cacheBytes());
         this.tails = new TailServer(loop, metadata, shards, cache);
         this.sightings = new Sightings(loop, network, shards);
@@ -142,8 +142,8 @@ public final class Writer {
     }
 
     private OwnedShard gain(Shard shard) {
-        OwnedShard owned =
-                new OwnedShard(shard.number(), shard.chain().epoch(), meters.of(shard.target()), new Progress(loop));
+        OwnedShard owned = new OwnedShard(
+                shard.number(), shard.chain().epoch(), meters.of(shard.target()), new Progress(loop), aliases);
         owned.order = shard.order();
         shards.add(owned);
         if (!metadata.state().layout().isEmpty()) {

@@ -79,7 +79,10 @@ final class Http {
     /** A node that is down gives a 502, as through a load balancer. An answer that admits to a bug fails the run. */
     void send(String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
         List<String> servers = cluster.names(Role.WRITER, Role.INDEXER);
-        String name = servers.get(node.random().nextInt(servers.size()));
+        sendTo(servers.get(node.random().nextInt(servers.size())), route, body, idempotencyKey, then);
+    }
+
+    void sendTo(String name, String route, String body, @Nullable String idempotencyKey, Consumer<Answer> then) {
         SimNode server = cluster.node(name);
         Gateway gateway = cluster.gateway(name);
         HttpHeaders headers = new DefaultHttpHeaders().set("Authorization", "Bearer " + SimRoles.TOKEN);

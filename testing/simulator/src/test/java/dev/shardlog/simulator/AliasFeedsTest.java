@@ -33,6 +33,7 @@ class AliasFeedsTest {
     private record Call(List<Write> writes, int swapped, CompletableFuture<List<Ack>> acks) {}
 
     private final List<List<Call>> feeds = new ArrayList<>();
+    private final List<List<Call>> pipelines = new ArrayList<>();
     private AliasScene scene;
     private RandomGenerator random;
     private int swapped;
@@ -51,6 +52,7 @@ class AliasFeedsTest {
         scene.change(deletes ? creating(SHOP) : creating("v0").andThen(pointing("v0")));
         for (int feed = 0; feed < 2; feed++) {
             pipeline(scene.producer("java-" + feed), newFeed());
+            pipelines.add(feeds.getLast());
             oneAtATime(
                     List.of(scene.gateway("gateway-a" + feed), scene.gateway("gateway-b" + feed)),
                     ProducerId.issue(scene.app),
@@ -85,7 +87,7 @@ class AliasFeedsTest {
         feeds.forEach(feed -> feed.forEach(call -> scene.world.await(call.acks())));
         scene.world.runFor(Duration.ofSeconds(1));
         Map<String, Place> log = scene.readLog();
-        feeds.forEach(feed -> check(feed, log, deletes));
+        feeds.forEach(feed -> check(feed, log, deletes && !pipelines.contains(feed)));
     }
 
     private List<Call> newFeed() {
@@ -112,14 +114,19 @@ class AliasFeedsTest {
         }
     }
 
-    private static void check(List<Call> feed, Map<String, Place> log, boolean deletes) {
+    /** @param moves whether the rest of a request goes to the new index, as that of a numbered one does when the old is deleted */
+    private static void check(List<Call> feed, Map<String, Place> log, boolean moves) {
         assertThat(feed).hasSizeGreaterThanOrEqualTo(SWAPS);
         Map<String, Long> lastPositions = new HashMap<>();
         for (Call call : feed) {
-            List<Place> places =
-                    call.writes().stream().map(write -> log.get(write.id())).toList();
+            List<Place> places = call.writes().stream()
+                    .map(write -> log.getOrDefault(write.id(), log.get(write.id() + AliasScene.ORPHANED)))
+                    .toList();
+            assertThat(call.writes())
+                    .noneMatch(
+                            write -> log.containsKey(write.id()) && log.containsKey(write.id() + AliasScene.ORPHANED));
             assertThat(places).map(Place::ack).isEqualTo(call.acks().join());
-            if (!deletes) {
+            if (!moves) {
                 assertThat(places)
                         .map(Place::index)
                         .containsOnly(places.getFirst().index());
@@ -131,9 +138,9 @@ class AliasFeedsTest {
                             : Integer.parseInt(place.index().substring(1));
                     assertThat(version).as("the index of %s", call).isGreaterThanOrEqualTo(call.swapped());
                 }
-                // Writes that leave a deleted index can be passed by later ones to other indexes.
+                // The rest of a request can follow its other writes, which went to another index.
                 Long last = lastPositions.put(
-                        place.ack().shard() + (deletes ? place.index() : ""),
+                        place.ack().shard() + (moves ? place.index() : ""),
                         place.ack().position());
                 assertThat(place.ack().position()).as("the order of %s", call).isGreaterThan(last == null ? -1 : last);
             }

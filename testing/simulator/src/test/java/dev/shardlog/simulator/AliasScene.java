@@ -33,6 +33,9 @@ import java.util.stream.Stream;
 final class AliasScene {
     static final String SHOP = "shop";
 
+    /** Follows the id of an orphaned write in {@link #readLog}. */
+    static final String ORPHANED = " orphaned";
+
     /** Where the log has a write. */
     record Place(String index, Ack ack) {}
 
@@ -124,7 +127,10 @@ final class AliasScene {
                                 persist(() -> reader.read(shard, from, 1 << 20, Duration.ofSeconds(1), false)))
                         .records()) {
                     Place place = new Place(record.write().index(), new Ack(shard, next++, record.timestamp()));
-                    assertThat(log.put(record.write().id(), place))
+                    if (!record.write().op().isForDocument()) {
+                        continue;
+                    }
+                    assertThat(log.put(record.write().id() + (record.write().isOrphaned() ? ORPHANED : ""), place))
                             .as("an earlier copy of %s at %s", record.write().id(), place)
                             .isNull();
                 }

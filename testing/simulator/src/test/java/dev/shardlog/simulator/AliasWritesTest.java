@@ -20,9 +20,11 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -281,16 +283,12 @@ class AliasWritesTest {
         assertThat(stayer.hits()).isPositive();
         stayer.lift();
 
-        Ack older = scene.world.await(earlier).getFirst();
-        Ack newer = scene.world.await(later).getFirst();
-        assertThat(older.shard())
-                .isEqualTo(newer.shard())
-                .isEqualTo(price.to("new").shard(6));
-        assertThat(older.position()).isLessThan(newer.position());
+        assertThat(scene.world.await(earlier).getFirst().shard()).isZero();
+        assertThat(indexesOf(List.of(price), scene.world.await(later))).containsOnly("new");
     }
 
     @Test
-    void aProducerFailsRatherThanMoveAWriteBehindItsOwnLaterOneToTheNewIndex() {
+    void aWriteWhoseIndexIsDeletedDoesNotFollowItsProducersLaterOneIntoTheNewIndex() {
         scene.change(pointing("old"));
         Producer java = scene.producer("java");
         scene.world.await(java.append(scene.writes(SHOP, 1)));
@@ -301,12 +299,14 @@ class AliasWritesTest {
         scene.change(pointing("new").andThen(deleting("old")));
         held.lift();
 
-        assertThatThrownBy(() -> scene.world.await(earlier)).hasMessageContaining("out of order");
+        assertThat(scene.world.await(earlier).getFirst().shard()).isZero();
         assertThat(indexesOf(List.of(price), later)).containsOnly("new");
+        List<Write> next = scene.writes(SHOP, 30);
+        assertThat(indexesOf(next, scene.world.await(java.append(next)))).containsOnly("new");
     }
 
     @Test
-    void itGoesOnIfItsOwnWritesToTheNewIndexCameFirst() {
+    void aProducersCallGoesToOneIndexEvenIfThatIsDeletedHalfWay() {
         scene.change(pointing("old"));
         Producer java = scene.producer("java");
         scene.world.await(java.append(scene.writes("new", 30)));
@@ -317,7 +317,63 @@ class AliasWritesTest {
         scene.change(pointing("new").andThen(deleting("old")));
         held.lift();
 
-        assertThat(indexesOf(both, scene.world.await(acks))).containsExactly("new", "old");
+        List<Ack> logged = scene.world.await(acks);
+        Map<String, AliasScene.Place> log = scene.readLog();
+        assertThat(both)
+                .map(write -> log.get(write.id() + (write.equals(both.getFirst()) ? AliasScene.ORPHANED : "")))
+                .containsExactly(
+                        new AliasScene.Place("old", logged.getFirst()), new AliasScene.Place("old", logged.getLast()));
+    }
+
+    /** A first write to the free name {@code shop} is held, and then an alias of {@code new} takes that name. */
+    private CompletableFuture<List<Ack>> overtakenByAlias(
+            Producer java, Write first, Write later, List<Ack> laterAcks) {
+        scene.world.await(java.append(scene.writes("other", 1)));
+        Wires.Rule held = holdAppends("java");
+        CompletableFuture<List<Ack>> acks = java.append(List.of(first));
+        laterAcks.addAll(scene.world.await(java.append(List.of(later))));
+        scene.change(pointing("new"));
+        held.lift();
+        return acks;
+    }
+
+    private Write heldOnlyUnderItsOwnName() {
+        return scene.writes(SHOP, 200).stream()
+                .filter(write -> isHeld(write) && !isHeld(write.to("new")))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void aFirstWriteToAFreeNameGoesToTheAliasThatTakesIt() {
+        Write first = heldOnlyUnderItsOwnName();
+        CompletableFuture<List<Ack>> acks =
+                overtakenByAlias(scene.producer("java"), first, neverHeld().to("old"), new ArrayList<>());
+        assertThat(indexesOf(List.of(first), scene.world.await(acks))).containsOnly("new");
+    }
+
+    @Test
+    void aProducerFailsRatherThanMoveItBehindItsOwnLaterWriteToThatIndex() {
+        Write first = heldOnlyUnderItsOwnName();
+        List<Ack> later = new ArrayList<>();
+        CompletableFuture<List<Ack>> acks = overtakenByAlias(scene.producer("java"), first, first.to("new"), later);
+        assertThatThrownBy(() -> scene.world.await(acks)).hasMessageContaining("out of order");
+        assertThat(indexesOf(List.of(first), later)).containsOnly("new");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-6", failsWith = "the earlier call's position")
+    void itAlsoKeepsItsPlaceAheadOfLaterWritesToOtherIndexes() {
+        Write first = heldOnlyUnderItsOwnName();
+        Write order = scene.writes("old", 200).stream()
+                .filter(write -> write.shard(6) == first.to("new").shard(6))
+                .findFirst()
+                .orElseThrow();
+        List<Ack> later = new ArrayList<>();
+        CompletableFuture<List<Ack>> acks = overtakenByAlias(scene.producer("java"), first, order, later);
+        assertThat(scene.world.await(acks).getFirst().position())
+                .as("the earlier call's position")
+                .isLessThan(later.getFirst().position());
     }
 
     @Test

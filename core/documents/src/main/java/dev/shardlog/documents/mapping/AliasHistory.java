@@ -28,8 +28,11 @@ public final class AliasHistory {
     /** Stands for the aliases that were made before they had versions. */
     private static final long UNVERSIONED = 1;
 
-    /** @param generation that of the index's name */
-    record Target(@Nullable String index, int generation, long until) {}
+    /**
+     * @param generation that of the index's name
+     * @param free whether the index was only a name that nothing had been written to
+     */
+    record Target(@Nullable String index, int generation, long until, boolean free) {}
 
     /** @param targets newest first */
     record Past(List<Target> targets, boolean complete) {}
@@ -56,7 +59,8 @@ public final class AliasHistory {
             Past past = pastOf(state, name);
             if (!targets.isEmpty() || !past.targets().isEmpty()) {
                 List<Aliases.Former> former = past.targets().stream()
-                        .map(target -> new Aliases.Former(target.index(), target.until(), exists(state, target)))
+                        .map(target -> new Aliases.Former(
+                                target.index(), target.until(), exists(state, target), target.free()))
                         .toList();
                 byName.put(name, new Aliases.Alias(Names.writeIndex(name, targets), former, past.complete()));
             }
@@ -88,10 +92,11 @@ public final class AliasHistory {
     }
 
     /** Adds to such a command that a name's writes no longer go to {@code index}. */
-    static void moved(ClusterState state, String name, @Nullable String index, Map<String, byte[]> writes) {
+    static void moved(
+            ClusterState state, String name, @Nullable String index, boolean free, Map<String, byte[]> writes) {
         Past past = pastOf(state, name);
         Target left =
-                new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state));
+                new Target(index, index == null ? 0 : Names.of(state, index).generation(), nextVersion(state), free);
         List<Target> targets = Stream.concat(Stream.of(left), past.targets().stream())
                 .limit(SWAPS_KEPT)
                 .toList();

@@ -26,6 +26,7 @@ public final class NameChange {
     private final Map<String, Long> expected = new TreeMap<>();
     private final Map<String, byte[]> writes = new TreeMap<>();
     private final Map<String, Map<String, Names.Target>> aliases = new TreeMap<>();
+    private final List<String> removals = new ArrayList<>();
     private final Set<String> created = new TreeSet<>();
     private final Set<String> deleted = new TreeSet<>();
 
@@ -82,12 +83,21 @@ public final class NameChange {
         return hasAlias(index, alias) && targets(alias).remove(index) != null;
     }
 
-    /** Whether it gives an alias a name that is neither index nor alias yet. */
-    public boolean takesFreeName() {
-        return aliases.entrySet().stream()
-                .anyMatch(alias -> !alias.getValue().isEmpty()
-                        && !Names.isAlias(state, alias.getKey())
-                        && !Names.isIndex(state, alias.getKey()));
+    /** The names that it gives to aliases, and that are neither index nor alias yet. They need {@link Reservations}. */
+    public Set<String> freeNames() {
+        Set<String> free = new TreeSet<>(aliases.keySet());
+        free.removeIf(name -> targets(name).isEmpty() || !isFree(name));
+        return free;
+    }
+
+    private boolean isFree(String name) {
+        return !Names.isAlias(state, name) && !Names.isIndex(state, name);
+    }
+
+    /** Makes the command end this reservation, and conflict if it has ended before. */
+    public void use(Reservations.Reservation reservation) {
+        expected.put(reservation.key(), reservation.version());
+        removals.add(reservation.key());
     }
 
     /** False if it only creates an index, which no writer has to know of. */
@@ -162,7 +172,7 @@ public final class NameChange {
             }
             String former = Names.writeIndex(name, before.targets());
             if (!Objects.equals(former, Names.writeIndex(name, targets))) {
-                AliasHistory.moved(state, name, former, writes);
+                AliasHistory.moved(state, name, former, isFree(name), writes);
             } else if (ends) {
                 AliasHistory.advance(state, writes);
             }
@@ -178,7 +188,7 @@ public final class NameChange {
             throw Failure.invalid(Names.FULL);
         }
         Names.takeTurn(state, expected, writes);
-        return new Command.Put(expected, writes, List.of());
+        return new Command.Put(expected, writes, removals);
     }
 
     private void checkAlias(String alias, List<Names.Target> targets) {

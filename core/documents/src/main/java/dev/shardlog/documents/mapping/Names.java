@@ -79,10 +79,7 @@ public final class Names {
 
     /** False while an earlier index of that name is being deleted. */
     public static boolean isIndex(ClusterState state, String name) {
-        return !isClearing(state, name)
-                && state.values()
-                        .containsKey(
-                                Mappings.INDEXES + scope(name, of(state, name).generation()));
+        return !isClearing(state, name) && state.values().containsKey(Mappings.INDEXES + presentScope(state, name));
     }
 
     public static boolean isClearing(ClusterState state, String name) {
@@ -94,6 +91,10 @@ public final class Names {
         if (isClearing(state, name)) {
             throw Failure.retryable("[" + name + "] is being deleted");
         }
+        return presentScope(state, name);
+    }
+
+    public static String presentScope(ClusterState state, String name) {
         return scope(name, of(state, name).generation());
     }
 

@@ -32,6 +32,8 @@ public record Conditions(Check check, long number, long term, int flags) {
     public static final int WITH_SOURCE = 4;
     /** The request has an idempotency key, so the outcome must last as long as that. */
     public static final int KEYED = 8;
+    /** A delete that does not create its index, as every other write does. */
+    public static final int KEEP_ABSENT = 16;
 
     /** What must hold of the document. The order is stored. */
     public enum Check {
@@ -50,6 +52,10 @@ public record Conditions(Check check, long number, long term, int flags) {
         return (flags & flag) != 0;
     }
 
+    public Conditions with(int flag) {
+        return new Conditions(check, number, term, flags | flag);
+    }
+
     public boolean isExternal() {
         return check == Check.EXTERNAL || check == Check.EXTERNAL_GTE;
     }
@@ -61,11 +67,14 @@ public record Conditions(Check check, long number, long term, int flags) {
         return (compares ? out.putLong(number).putLong(term) : out).array();
     }
 
-    /** Null for a write that has none. */
+    /** Null for a write that has none. It throws the reason if no write with these can apply. */
     public static @Nullable Conditions of(Write write) {
         byte[] bytes = write.conditions();
         if (bytes.length == 0) {
             return null;
+        }
+        if (write.isOrphaned()) {
+            throw Failure.invalid("the index was deleted while the write was on its way to it");
         }
         boolean compares = bytes.length == LONG_BYTES;
         if ((!compares && bytes.length != SHORT_BYTES) || bytes[0] < 0 || bytes[0] >= CHECKS.size()) {

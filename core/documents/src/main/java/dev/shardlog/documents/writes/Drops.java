@@ -2,12 +2,16 @@ package dev.shardlog.documents.writes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.cluster.Stored;
+import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
-import java.util.ArrayList;
-import java.util.BitSet;
+import dev.shardlog.runtime.Wire;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,19 +21,21 @@ public final class Drops {
 
     private Drops() {}
 
-    /** A write finds its shard by its id, so each takes the lowest number that leads to a shard of its own. */
+    /** The producer of the drops of a name that {@linkplain Names#isClearing is clearing}. Whoever logs one uses it, so each is logged once. */
+    public static ProducerId producerOf(String name, Stored clearing) {
+        ProducerId dropper = Wire.decode(clearing.bytes(), ProducerId.class);
+        return new ProducerId(dropper.issuedMicros(), dropper.nonce() + name.hashCode());
+    }
+
+    /** By shard. A write finds its shard by its id, so each takes the lowest number that leads to its own. */
     public static List<Write> of(String name, int generation, int shards) {
         byte[] doc = ("{\"generation\":" + generation + "}").getBytes(UTF_8);
-        List<Write> drops = new ArrayList<>();
-        BitSet covered = new BitSet();
-        for (int id = 0; drops.size() < shards; id++) {
+        Map<Integer, Write> byShard = new TreeMap<>();
+        for (int id = 0; byShard.size() < shards; id++) {
             Write drop = Write.of(Op.DROP, name, Integer.toString(id), doc);
-            if (!covered.get(drop.shard(shards))) {
-                covered.set(drop.shard(shards));
-                drops.add(drop);
-            }
+            byShard.putIfAbsent(drop.shard(shards), drop);
         }
-        return drops;
+        return List.copyOf(byShard.values());
     }
 
     public static int generationOf(Write drop) {

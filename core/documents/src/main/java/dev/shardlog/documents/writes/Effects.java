@@ -67,6 +67,10 @@ public final class Effects {
             return conditions != null && conditions.has(flag);
         }
 
+        boolean keepsIndexAbsent() {
+            return write().op() == Op.DELETE && has(Conditions.KEEP_ABSENT) && !has(Conditions.OR_CREATE);
+        }
+
         boolean givesWholeDocument(@Nullable StoredDocument old) {
             return write().op() == Op.UPSERT || (old == null && has(Conditions.OR_CREATE));
         }
@@ -145,7 +149,11 @@ public final class Effects {
                 // A later mapping may have fields that a later shortage keeps from this write.
                 return mapping.version() > state.version() ? null : change(mapping, turn);
             }
-            // Even a delete waits for the index, which another replica may know of already.
+            // With no document to delete, it does the same whether or not another replica knows of the index.
+            if (turn.keepsIndexAbsent() && documents.locate(scope, write.id()) == null) {
+                return change(new Mapping(scope, 0, Map.of()), turn);
+            }
+            // Any other write waits for the index.
             String never = Names.whyNeverCreated(state, scope);
             return never == null ? null : Outcome.refused(Outcome.Kind.NO_INDEX, never);
         }
@@ -262,7 +270,10 @@ public final class Effects {
                     break;
                 }
                 String scope = notes.scopeOf(write.index());
-                if (scope == null || !write.op().isForDocument() || Flaws.of(write, true) != null) {
+                if (scope == null
+                        || !write.op().isForDocument()
+                        || Flaws.of(write, true) != null
+                        || !needsIndex(record)) {
                     continue;
                 }
                 Mapping mapping = mappings.find(state, scope);
@@ -290,14 +301,17 @@ public final class Effects {
                     all.refuse(kind, notes.shard(), from, records.getLast().position() + 1));
         }
 
-        /** Whether a later write gives a whole document, whatever those before it do. */
-        private boolean isSureToBeMapped(String scope, LogRecord record, boolean firstOfItsId) throws IOException {
-            Turn turn;
+        private static boolean needsIndex(LogRecord record) {
             try {
-                turn = Turn.of(record);
-            } catch (Failure malformed) {
+                return !Turn.of(record).keepsIndexAbsent();
+            } catch (Failure rejectedInItsTurn) {
                 return false;
             }
+        }
+
+        /** Whether a later write gives a whole document, whatever those before it do. */
+        private boolean isSureToBeMapped(String scope, LogRecord record, boolean firstOfItsId) throws IOException {
+            Turn turn = Turn.of(record);
             return turn.write().op() == Op.UPSERT
                     || (firstOfItsId
                             && turn.has(Conditions.OR_CREATE)

@@ -8,6 +8,7 @@ import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.gateway.calls.ClusterCalls;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Aliases;
@@ -66,24 +67,27 @@ final class ActionWriter {
 
     /** Settles every item, and returns the acks there are. It fails only if no item can have been logged by this call. */
     CompletableFuture<List<Ack>> write(Request request) {
-        return documents
-                .stateForWriting()
-                .thenCompose(state -> {
-                    checkNames(state, request.items());
-                    return request.key() == null ? refuseIdleDeletes(state, request) : Done.now();
-                })
-                .thenCompose(ready -> request.key() == null ? logOwn(request) : logKeyed(request, request.key()))
-                .thenCompose(logged -> {
-                    List<Item> items = request.items().stream()
-                            .filter(item -> item.ack != null)
-                            .toList();
-                    List<Ack> acks =
-                            items.stream().map(item -> requireNonNull(item.ack)).toList();
-                    return documents.outcomes(acks, timeToAnswer(request)).thenApply(outcomes -> {
-                        IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
-                        return acks;
-                    });
-                });
+        return documents.stateForWriting().thenCompose(state -> {
+            checkNames(state, request.items());
+            if (request.key() != null) {
+                return logKeyed(request, request.key()).thenCompose(logged -> findOutcomes(request));
+            }
+            List<Item> deletes = idleDeletes(request.items());
+            return refuseWithoutIndex(state, deletes, request)
+                    .thenCompose(ready -> logOwn(request))
+                    .thenCompose(logged -> findOutcomes(request))
+                    .thenCompose(acks -> explainAbsence(deletes).thenApply(done -> acks));
+        });
+    }
+
+    private CompletableFuture<List<Ack>> findOutcomes(Request request) {
+        List<Item> items =
+                request.items().stream().filter(item -> item.ack != null).toList();
+        List<Ack> acks = items.stream().map(item -> requireNonNull(item.ack)).toList();
+        return documents.outcomes(acks, timeToAnswer(request)).thenApply(outcomes -> {
+            IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
+            return acks;
+        });
     }
 
     private static void checkNames(ClusterState state, List<Item> items) {
@@ -106,29 +110,46 @@ final class ActionWriter {
         }
     }
 
-    /** Any logged write creates its index. A plain delete should not, so it is refused here if nothing else will. */
-    private CompletableFuture<Done> refuseIdleDeletes(ClusterState state, Request request) {
-        List<Item> items = request.items();
-        Map<String, Boolean> onlyDeletes = new HashMap<>();
-        for (Item item : items) {
-            if (item.failure == null) {
-                onlyDeletes.merge(
-                        item.index,
-                        item.action.verb() == Action.Verb.DELETE
-                                && !item.action.conditions().isExternal(),
-                        Boolean::logicalAnd);
-            }
-        }
-        onlyDeletes.entrySet().removeIf(index -> !index.getValue() || exists(state, index.getKey()));
-        return onlyDeletes.isEmpty()
+    /** The plain deletes whose index nothing else in the request would create. */
+    private static List<Item> idleDeletes(List<Item> items) {
+        Set<String> created = new HashSet<>();
+        items.stream()
+                .filter(item -> item.failure == null && !item.isPlainDelete())
+                .forEach(item -> created.add(item.index));
+        return items.stream()
+                .filter(item -> item.failure == null && !created.contains(item.index))
+                .toList();
+    }
+
+    private static List<Item> withoutIndex(ClusterState state, List<Item> items) {
+        Map<String, Boolean> known = new HashMap<>();
+        return items.stream()
+                .filter(item -> !known.computeIfAbsent(item.action.name(), name -> exists(state, name)))
+                .toList();
+    }
+
+    private CompletableFuture<Done> refuseWithoutIndex(ClusterState state, List<Item> deletes, Request request) {
+        List<Item> doubted = withoutIndex(state, deletes);
+        return doubted.isEmpty()
                 ? Done.now()
                 : loop.within(timeToAnswer(request), "looking for the index", documents.stateAfterWrites())
                         .thenApply(latest -> {
-                            items.stream()
-                                    .filter(item -> onlyDeletes.containsKey(item.index) && !exists(latest, item.index))
-                                    .forEach(item -> item.failure = Names.noSuchIndex(item.index));
+                            withoutIndex(latest, doubted).forEach(item -> item.failure = Names.noSuchIndex(item.index));
                             return Done.DONE;
                         });
+    }
+
+    /** The index may have been deleted before this node heard of it. A replica says only that it has no such document. */
+    private CompletableFuture<Done> explainAbsence(List<Item> deletes) {
+        return documents.stateForWriting().thenApply(latest -> {
+            for (Item item : withoutIndex(latest, deletes)) {
+                if (item.outcome.kind() == Outcome.Kind.NOT_FOUND) {
+                    item.outcome = Outcome.refused(
+                            Outcome.Kind.NO_INDEX, Names.noSuchIndex(item.index).getMessage());
+                }
+            }
+            return Done.DONE;
+        });
     }
 
     private static boolean exists(ClusterState state, String name) {

@@ -41,11 +41,17 @@ final class Item {
         this.failure = action.refusal();
     }
 
+    /** As in OpenSearch, only a delete with an external version creates its index. */
+    boolean isPlainDelete() {
+        return action.verb() == Action.Verb.DELETE && !action.conditions().isExternal();
+    }
+
     Write toWrite() {
         Conditions conditions = action.conditions();
         if (keyed) {
-            conditions = new Conditions(
-                    conditions.check(), conditions.number(), conditions.term(), conditions.flags() | Conditions.KEYED);
+            conditions = conditions.with(Conditions.KEYED);
+        } else if (isPlainDelete()) {
+            conditions = conditions.with(Conditions.KEEP_ABSENT);
         }
         return new Write(action.verb().op, action.name(), requireNonNull(id), action.doc(), conditions.encode());
     }

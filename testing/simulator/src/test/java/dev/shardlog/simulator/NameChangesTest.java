@@ -1,0 +1,198 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.broker.AppendBlocks;
+import dev.shardlog.client.Producer;
+import dev.shardlog.client.ProducerOptions;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.documents.mapping.Names;
+import dev.shardlog.documents.mapping.Reservations;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Append;
+import dev.shardlog.protocol.Entry;
+import dev.shardlog.protocol.Op;
+import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.SimNode;
+import dev.shardlog.testkit.Wires;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Writes meet the end of a name's generation, or an alias that wants their name, on a whole cluster. */
+class NameChangesTest {
+    private static final String GATEWAY = "writer-1";
+    private static final int WRITES = 24;
+    private static final Duration MOMENT = Duration.ofMillis(300);
+
+    private final World world = new World(1);
+    private final SimCluster cluster =
+            new SimCluster(world, new SimCluster.Shape(4, 3, 1, 2, 3, 1, 2, Duration.ofDays(1)), BROKERS);
+    private final Http http;
+    private final Clients clients;
+    private final Producer producer;
+
+    NameChangesTest() {
+        cluster.awaitGreen();
+        http = new Http(cluster, "admin");
+        SimNode app = world.start("app");
+        clients = new Clients(cluster);
+        producer = new Producer(app, clients.router(app), ProducerOptions.DEFAULT);
+        http.await("PUT /blue", "{\"aliases\":{\"shop\":{}}}");
+    }
+
+    private CompletableFuture<Http.Answer> send(String gateway, String route) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo(gateway, route, "", null, answer::complete);
+        return answer;
+    }
+
+    private CompletableFuture<List<Ack>> write(String name, int count) {
+        return producer.append(IntStream.range(0, count)
+                .mapToObj(id -> Write.upsert(name, "id-" + id, "{}"))
+                .toList());
+    }
+
+    private int count(String name) {
+        http.await("POST /" + name + "/_refresh", "");
+        return http.await("GET /" + name + "/_count", "").path("count").intValue();
+    }
+
+    private void awaitClearing(String name) {
+        world.runUntil(Duration.ofSeconds(5), "the change", () -> Names.isClearing(cluster.state(), name));
+    }
+
+    private Wires.Rule holdMetadataFrom(String node) {
+        return world.wires()
+                .hold(message -> message.to().equals(node) && message.from().startsWith("metadata"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE /blue,blue,2", "DELETE /blue/_alias/shop,shop,1"})
+    void aWriteThatComesBeforeTheDropsBelongsToTheNextGeneration(String change, String name, int namesEnded) {
+        Wires.Rule drops = world.wires()
+                .hold(message -> message.request() instanceof Append append
+                        && Entry.split(append.entries(), 0, append.entries().length).stream()
+                                .anyMatch(entry -> entry.writes().getFirst().op() == Op.DROP));
+        CompletableFuture<Http.Answer> changed = send(GATEWAY, change);
+        world.runUntil(Duration.ofSeconds(5), "the drops to be sent", () -> drops.hits() > 0);
+        world.await(write(name, WRITES));
+        drops.lift();
+
+        assertThat(world.await(changed).status()).isEqualTo(200);
+        assertThat(count(name)).isEqualTo(WRITES);
+        assertThat(clients.finish().values().stream().mapToLong(tail -> tail).sum())
+                .as("the writes, and one drop of each name in each shard")
+                .isEqualTo(WRITES + 4L * namesEnded);
+    }
+
+    @Test
+    void aWriterThatHasNotHeardOfARemovalLogsNothingFromASenderThatHas() {
+        Wires.Rule deaf = holdMetadataFrom("writer-2");
+        CompletableFuture<Http.Answer> removed = send(GATEWAY, "DELETE /blue/_alias/shop");
+        awaitClearing("shop");
+        world.runFor(Duration.ofMillis(20));
+        List<CompletableFuture<Http.Answer>> puts = IntStream.range(0, WRITES)
+                .mapToObj(id -> {
+                    CompletableFuture<Http.Answer> put = new CompletableFuture<>();
+                    http.sendTo(GATEWAY, "PUT /shop/_doc/" + id, "{}", null, put::complete);
+                    return put;
+                })
+                .toList();
+        world.runFor(Duration.ofMillis(100));
+        deaf.lift();
+
+        assertThat(world.await(removed).status()).isEqualTo(200);
+        assertThat(puts).allSatisfy(put -> assertThat(world.await(put).status()).isEqualTo(201));
+        assertThat(count("shop")).isEqualTo(WRITES);
+    }
+
+    @Test
+    void anAliasDoesNotTakeANameWhoseWritesNoIndexerHasRead() {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(write("sale", WRITES));
+        CompletableFuture<Http.Answer> alias = send(GATEWAY, "PUT /blue/_alias/sale");
+        world.runFor(Duration.ofSeconds(30));
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
+
+        assertThat(world.await(alias).isOk()).isFalse();
+        assertThat(count("sale")).isEqualTo(WRITES);
+    }
+
+    @Test
+    void norOneWhoseFirstWriteIsNotDurableYet() {
+        world.await(write("blue", 1));
+        Wires.Rule slow = world.wires().hold(message -> message.request() instanceof AppendBlocks);
+        CompletableFuture<List<Ack>> first = write("sale", 1);
+        world.runUntil(Duration.ofSeconds(1), "the write to have its position", () -> slow.hits() > 0);
+        CompletableFuture<Http.Answer> alias = send(GATEWAY, "PUT /blue/_alias/sale");
+        world.runFor(MOMENT);
+        slow.lift();
+
+        world.await(first);
+        assertThat(world.await(alias).status()).isEqualTo(400);
+        assertThat(count("sale")).isOne();
+        world.await(write("sale", WRITES));
+        assertThat(Reservations.all(cluster.state())).isEmpty();
+    }
+
+    @Test
+    void aFirstWriteThatRacesAnAliasIsFoundUnderItsName() {
+        for (int millis = 0; millis < 40; millis++) {
+            String name = "sale-" + millis;
+            CompletableFuture<Http.Answer> alias = send(GATEWAY, "PUT /blue/_alias/" + name);
+            world.runFor(Duration.ofMillis(millis));
+            world.await(producer.append(List.of(Write.upsert(name, name, "{}"))));
+
+            assertThat(world.await(alias).status()).isIn(200, 400);
+            assertThat(world.await(send(GATEWAY, "GET /" + name + "/_doc/" + name))
+                            .status())
+                    .as(name)
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void manyAliasesCanBeMadeAtOnce() {
+        List<CompletableFuture<Http.Answer>> aliases = IntStream.range(0, 50)
+                .mapToObj(n -> send("writer-" + (1 + n % 2), "PUT /blue/_alias/tenant-" + n))
+                .toList();
+        assertThat(aliases)
+                .allSatisfy(alias -> assertThat(world.await(alias).status()).isEqualTo(200));
+    }
+
+    @Test
+    void aNameIsNotReservedForLongByANodeThatHasGone() {
+        SimCluster.Running gone = cluster.attach("gone");
+        world.await(gone.metadata()
+                .commit(Reservations.reserve(cluster.state(), Reservations.RESERVED + "gone", Set.of("sale"))));
+        world.runFor(MOMENT);
+        world.await(write("blue", WRITES));
+        CompletableFuture<List<Ack>> held = write("sale", WRITES);
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(held).isNotDone();
+
+        world.runFor(Duration.ofSeconds(8));
+        assertThat(held).isCompleted();
+    }
+
+    @Test
+    void aDeleteAtAGatewayThatMissedTheIndexsDeletionDoesNotMakeItAgain() {
+        world.runFor(MOMENT);
+        Wires.Rule deaf = holdMetadataFrom("indexer-1");
+        assertThat(world.await(send(GATEWAY, "DELETE /blue")).status()).isEqualTo(200);
+        assertThat(world.await(send("indexer-1", "DELETE /blue/_doc/1")).status())
+                .isEqualTo(404);
+        deaf.lift();
+        world.runFor(Duration.ofSeconds(2));
+
+        assertThat(world.await(send(GATEWAY, "GET /blue")).status()).isEqualTo(404);
+    }
+}
