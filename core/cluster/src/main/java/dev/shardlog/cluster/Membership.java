@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.MetadataProtocol.Testify;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
@@ -20,6 +21,7 @@ public final class Membership implements Presence {
 
     private final Loop loop;
     private final MetadataClient metadata;
+    private final long seenEarlier;
 
     /** When each member last answered a heartbeat, by {@link Loop#awakeNs}. */
     private final Map<Address, Long> answeredNs = new HashMap<>();
@@ -36,6 +38,12 @@ public final class Membership implements Presence {
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
     public Membership(Loop loop, MetadataClient metadata, Member node) {
+        this(loop, metadata, node, 0);
+    }
+
+    /** @param seenEarlier the {@link SeenVersion} of this node's earlier runs */
+    public Membership(Loop loop, MetadataClient metadata, Member node, long seenEarlier) {
+        this.seenEarlier = seenEarlier;
         this.loop = loop;
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
@@ -129,6 +137,9 @@ public final class Membership implements Presence {
     private void beat() {
         Condition said = metadata.withProblems(condition);
         answeredNs.keySet().retainAll(metadata.members());
+        if (!listed && !metadata.reachable()) {
+            metadata.members().forEach(this::testify);
+        }
         for (Address member : listed ? metadata.members() : List.<Address>of()) {
             long sinceAnswerNs = loop.awakeNs() - answeredNs.computeIfAbsent(member, unasked -> loop.awakeNs());
             long ageNs = Math.max(
@@ -139,8 +150,13 @@ public final class Membership implements Presence {
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {
                             answeredNs.put(member, loop.awakeNs());
+                            testify(member);
                         }
                     });
         }
+    }
+
+    private void testify(Address member) {
+        metadata.testify(member, new Testify(name(), Math.max(seenEarlier, metadata.state().version())));
     }
 }

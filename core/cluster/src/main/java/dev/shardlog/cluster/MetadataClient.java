@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
+import dev.shardlog.cluster.MetadataProtocol.Testify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -207,13 +209,20 @@ public final class MetadataClient implements Metadata {
 
     /**
      * Lets the members that now wait for {@code member} go on without it, and returns the ones that were told. If a
-     * second disk is old or empty as well, acknowledged commands can be lost, so only an operator may ask for this.
+     * second disk is old or empty as well, acknowledged commands can be lost, so only an operator may ask for this. It is
+     * refused if any member finds that one running on a sound disk.
      */
     public CompletableFuture<List<Address>> declareLost(Address member) {
-        if (!members.contains(member)) {
+        if (!members.contains(member) && state().isCreated()) {
             return failedFuture(Failure.invalid(member + " is no metadata member; they are " + members));
         }
-        return askAll(new DeclareMemberLost(member), done -> true, false)
+        return askAll(new ProbeMember(member), timings.metadataCall().dividedBy(2), sound -> sound, false)
+                .thenCompose(found -> {
+                    if (found.containsValue(true)) {
+                        throw Failure.conflict("the metadata member at " + member + " is up; only a node that is down can be declared lost");
+                    }
+                    return askAll(new DeclareMemberLost(member), done -> true, false);
+                })
                 .thenApply(told -> members.stream()
                         .filter(address -> told.getOrDefault(address, false))
                         .toList());
@@ -268,12 +277,19 @@ public final class MetadataClient implements Metadata {
         });
     }
 
+    void testify(Address member, Testify testimony) {
+        loop.after(network.call(member, testimony, timings.nodeSilence()), () -> {});
+    }
+
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
+        return askAll(request, timings.metadataCall().dividedBy(4), read, ifSilent);
+    }
+
+    private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Duration timeout, Function<R, T> read, T ifSilent) {
         List<Address> asked = members;
         List<CompletableFuture<T>> answers = asked.stream()
                 .map(member -> network.call(
-                                member, request, timings.metadataCall().dividedBy(4))
-                        .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
+                                member, request, timeout).handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
                 .toList();
         return Futures.all(answers).thenApply(all -> {
             Map<Address, T> byMember = new LinkedHashMap<>();

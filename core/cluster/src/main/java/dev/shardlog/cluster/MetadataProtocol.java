@@ -115,6 +115,18 @@ public final class MetadataProtocol {
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}
 
+    /** To a member that may be waiting at its gate: the newest version that this node has seen, in any of its runs. */
+    @WireName("metadata.testify")
+    public record Testify(String name, long version) implements Request<Done> {}
+
+    /** To any member. The answer is true if it runs on a disk that is neither empty nor damaged. */
+    @WireName("metadata.ask-sound")
+    public record AskSound() implements Request<Boolean> {}
+
+    /** To any member, which passes {@link AskSound} on to {@code member}. Silence counts as false. */
+    @WireName("metadata.probe-member")
+    public record ProbeMember(Address member) implements Request<Boolean> {}
+
     /** Tells a member that waits at its gate to go on without what {@code member} held. */
     @WireName("metadata.declare-member-lost")
     public record DeclareMemberLost(Address member) implements Request<Done> {}

@@ -1,5 +1,8 @@
 package dev.shardlog.metadata;
 
+import java.util.stream.Collectors;
+import dev.shardlog.metadata.Witnesses.Need;
+import dev.shardlog.cluster.MetadataProtocol.Testify;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -46,6 +49,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The list of members changes only here, the second way, and only if most of the stored list has come along. Those
  * that were left out are then too few to elect a leader of their own.
+ *
+ * <p>The second way needs a sound copy of every command among the answers, although any one disk may be bad. A lone member has no
+ * such margin, nor has a list that leaves too many out. They ask the {@link Witnesses} whether anything is missing.
  */
 final class Gate {
     private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
@@ -91,6 +97,11 @@ final class Gate {
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
     private final GrowingTimeout handOverTimeout;
 
+    private final Witnesses witnesses = new Witnesses();
+    /** The stored image, or a better one that has been copied without a barrier. */
+    private Image held;
+
+    private ClusterState heldState;
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
@@ -106,6 +117,8 @@ final class Gate {
         this.stored = disk.image();
         boolean forgetful = disk.damaged() || stored.tip().index() == 0;
         this.storedState = stored.latest();
+        this.held = stored;
+        this.heldState = storedState;
         StoreFormat.Mark whole = disk.whole();
         standings.put(
                 self,
@@ -143,6 +156,18 @@ final class Gate {
         return requireNonNull(standings.get(self));
     }
 
+    /** Whether a member is on this list, or on one that a member has stored. */
+    boolean knows(Address member) {
+        return members.contains(member)
+                || answered()
+                        .map(other -> standingOf(other).seat())
+                        .anyMatch(seat -> seat != null && seat.members().contains(member));
+    }
+
+    void hear(Testify testimony) {
+        witnesses.hear(testimony, obstacle() == null);
+    }
+
     void declareLost(Address member) {
         if (lost.add(member)) {
             LOG.warn("The metadata member {} goes on without what {} held, as an operator ordered", self, member);
@@ -151,6 +176,9 @@ final class Gate {
 
     String waitingFor() {
         String obstacle = obstacle();
+        if (obstacle == null && isBest(held)) {
+            obstacle = doubt();
+        }
         return obstacle != null ? obstacle : "a copy of the log from " + source;
     }
 
@@ -168,6 +196,9 @@ final class Gate {
                         standing -> {
                             asked.remove(member);
                             standings.put(member, standing);
+                            if (!standing.forgetful()) {
+                                lost.remove(member); // It has come back, perhaps with the last copy of a command.
+                            }
                             tryToPass();
                         },
                         failure -> {
@@ -190,8 +221,8 @@ final class Gate {
         boolean allAnswered = obstacle() == null;
         if (leader.isPresent() && !(allAnswered && barrierFailed)) {
             copy(leader.get(), true);
-        } else if (allAnswered && isBest(stored)) {
-            pass(stored);
+        } else if (allAnswered && isBest(held)) {
+            passUnlessDoubted();
         } else if (allAnswered) {
             copy(
                     answered()
@@ -211,14 +242,66 @@ final class Gate {
                 member.ask(new HandOver(barrier)).thenCompose(first -> ImagePieces.fetch(member, first, release)),
                 image -> {
                     copying = false;
-                    if (barrier || (obstacle() == null && isBest(image))) {
+                    if (barrier) {
                         pass(image);
+                    } else if (obstacle() == null && isBest(image)) {
+                        held = image;
+                        heldState = image.latest();
+                        passUnlessDoubted();
                     }
                 },
                 failure -> {
                     barrierFailed = barrier;
                     copying = false;
                 });
+    }
+
+    private void passUnlessDoubted() {
+        if (doubt() == null) {
+            pass(held);
+        } else {
+            barrierFailed = false; // The nodes may be ahead only because a leader is at work after all.
+        }
+    }
+
+    /** Why the best of the members' logs may not be the latest, or null. */
+    private @Nullable String doubt() {
+        String objection = witnesses.objection(heldState);
+        if (objection != null) {
+            return objection;
+        }
+        List<Address> leftOut = leftOutBeyondMargin();
+        Need need = !leftOut.isEmpty() ? Need.EVERY_RUNNING_NODE : members.size() == 1 ? Need.HALF : Need.NOBODY;
+        String missing = witnesses.missing(heldState, need);
+        if (missing == null) {
+            return null;
+        }
+        return missing + " to confirm that no later metadata has been seen"
+                + (leftOut.isEmpty() ? "" : ", or an operator's word that a member of " + leftOut + " is lost");
+    }
+
+    /** The members of an earlier list that are not heard, if they and one bad disk could be all that hold a command. */
+    private List<Address> leftOutBeyondMargin() {
+        int ledHere = answered()
+                .map(this::standingOf)
+                .filter(standing -> standing.seat() != null && standing.seat().isAmong(members))
+                .mapToInt(Standing::term)
+                .max()
+                .orElse(0);
+        for (Standing standing : answered().map(this::standingOf).toList()) {
+            Image.Seat before = standing.seat();
+            // A later term shows that this list has had an election since, so that seat is only on an old disk.
+            if (before != null && standing.term() >= ledHere) {
+                Set<Address> taken = seatsTaken(before.members());
+                List<Address> unheard = before.members().stream()
+                        .filter(member -> !taken.contains(member) && !lost.contains(member))
+                        .toList();
+                if (!unheard.isEmpty() && unheard.size() >= before.members().size() / 2) {
+                    return unheard;
+                }
+            }
+        }
+        return List.of();
     }
 
     private void pass(Image image) {
@@ -272,23 +355,22 @@ final class Gate {
                         : "a list of members that names most of the cluster's " + standing.expected();
             } else if (before.isAmong(members)) {
                 return null;
-            } else if (seatsTaken(before.members()) <= before.members().size() / 2) {
+            } else if (seatsTaken(before.members()).size() <= before.members().size() / 2) {
                 obstacle = "a list of members that keeps most of " + before.members();
             }
         }
         return obstacle == null ? null : obstacle + "; its own is " + members;
     }
 
-    /** How many of an earlier list now run with this one, at the same address or with the same disk. */
-    private long seatsTaken(List<Address> earlier) {
+    /** Which of an earlier list now run with this one, at the same address or with the same disk. */
+    private Set<Address> seatsTaken(List<Address> earlier) {
         return answered()
                 .map(member -> {
                     Image.Seat seat = standingOf(member).seat();
                     return seat != null && seat.isAmong(earlier) ? seat.self() : member;
                 })
                 .filter(earlier::contains)
-                .distinct()
-                .count();
+                .collect(Collectors.toSet());
     }
 
     private boolean isBest(Image image) {

@@ -1,5 +1,8 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.AskSound;
+import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
+import dev.shardlog.cluster.MetadataProtocol.Testify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -237,16 +240,42 @@ public final class MetadataMember {
         });
         network.serve(
                 AskWaitingFor.class, request -> completedFuture(condition().waitingFor()));
+        network.serve(AskSound.class, request -> completedFuture(isSound()));
+        network.serve(ProbeMember.class, request -> probe(request.member()));
         network.serve(DeclareMemberLost.class, request -> {
             if (gate == null) {
                 throw Failure.conflict(self + " waits for no member");
+            }
+            if (!gate.knows(request.member())) {
+                throw Failure.conflict(self + " does not wait for " + request.member());
             }
             gate.declareLost(request.member());
             return Done.now();
         });
     }
 
+    private boolean isSound() {
+        return gate == null || !gate.standing().forgetful();
+    }
+
+    /** It calls only an address that it knows for a member's. */
+    private CompletableFuture<Boolean> probe(Address member) {
+        if (member.equals(self)) {
+            return completedFuture(isSound());
+        }
+        return members.contains(member) || (gate != null && gate.knows(member))
+                ? network.call(member, new AskSound(), loop.timings().metadataCall().dividedBy(4))
+                        .exceptionally(silence -> false)
+                : completedFuture(false);
+    }
+
     private void serveNodes() {
+        network.serve(Testify.class, testimony -> {
+            if (gate != null) {
+                gate.hear(testimony);
+            }
+            return Done.now();
+        });
         serveAsLeader(
                 CommitCommand.class,
                 (parts, request) -> parts.consensus()

@@ -336,4 +336,40 @@ final class GateTest {
         rig.restart(stopped.getLast());
         assertWaits(rig, stopped.getLast(), "the member " + rig.addresses.get(twice) + " answers there");
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatRunsCannotBeDeclaredLost(boolean askerReachesIt) {
+        Rig rig = Rig.running(17, 3);
+        SimNode asker = rig.world.start("asker");
+        rig.nodes[2].kill();
+        rig.start(0, rig.emptyDisk());
+        String cutOff = askerReachesIt ? "m0" : "asker";
+        rig.world.wires().drop(message -> message.from().equals(cutOff) && message.to().equals("m1"));
+        assertWaits(rig, 0, "m2");
+
+        assertThatThrownBy(() -> rig.world.await(rig.client(asker).declareLost(rig.addresses.get(1))))
+                .hasMessageContaining("is up");
+    }
+
+    @Test
+    void aMemberThatWasDeclaredLostCountsAgainOnceItAnswers() {
+        Rig rig = Rig.running(18, 3);
+        int leader = rig.leader();
+        int wiped = rig.follower(1);
+        int behind = rig.follower(2);
+        writeAheadOfOneFollower(rig, wiped, behind);
+        rig.nodes[behind].kill();
+        rig.start(wiped, rig.emptyDisk());
+        assertThat(rig.world.await(rig.client().declareLost(rig.addresses.get(leader)))).hasSize(1);
+
+        rig.restart(leader);
+        rig.runMillis(2000);
+        rig.nodes[leader].pause();
+        rig.restart(behind);
+        rig.runMillis(5000);
+        assertThat(rig.waitingFor(wiped)).contains("a copy of the log from m" + leader);
+        rig.nodes[leader].resume();
+        assertThat(rig.written()).isEqualTo(50);
+    }
 }

@@ -77,7 +77,8 @@ final class LargeStateTest {
         SimNode node = rig.world.start("m0");
         MetadataMember member =
                 new MetadataMember(node, node.network(), disk, node.address(), rig.addresses, MetadataTuning.DEFAULT);
-        MetadataClient client = rig.client();
+rig.testifyAs("w1");
+MetadataClient client = rig.client();
         rig.world.runUntil(
                 Duration.ofSeconds(45),
                 "a starting node to have the state",
@@ -98,6 +99,7 @@ final class LargeStateTest {
         MetadataMember.create(
                 disk, new Command.Create(new Settings("c", SHARDS, 20, 0, indexers), Rig.CREATE.backends(), "brokers"));
         rig.start(0, disk);
+rig.testifyAs(longName(0));
         rig.settle();
         MetadataClient client = rig.client();
         ClusterState state = rig.world.await(client.commit(new MemberCommand.Join(

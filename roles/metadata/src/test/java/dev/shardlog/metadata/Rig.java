@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.Testify;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
@@ -125,6 +126,16 @@ final class Rig {
 
     MetadataClient client(SimNode node) {
         return new MetadataClient(node, node.network(), addresses);
+    }
+
+    /** Stands in for nodes that have seen no metadata, since a lone member waits to hear from its nodes. */
+    void testifyAs(String... names) {
+        SimNode node = world.start("witnesses");
+        node.every(Duration.ofMillis(100), () -> {
+            for (String name : names) {
+                node.after(node.network().call(addresses.getFirst(), new Testify(name, 0), Duration.ofSeconds(1)), () -> {});
+            }
+        });
     }
 
     /** Commits the fences {@code from} to {@code to} exclusive, which serve as writes that are easy to count. */

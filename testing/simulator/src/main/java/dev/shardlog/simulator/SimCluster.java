@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -70,6 +71,7 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
+    private final Map<String, SimDisk> topFolders = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
@@ -181,7 +183,8 @@ public final class SimCluster {
         String backend = backendOf.getOrDefault(name, usualBackend(role));
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
         Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
-        SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
+        long seen = SeenVersion.keep(node, process.metadata(), topFolder(name));
+        SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self, seen)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();
@@ -194,6 +197,11 @@ public final class SimCluster {
         if (servesHttp && (role == Role.WRITER || role == Role.INDEXER)) {
             gateways.put(name, parts.startGateway());
         }
+    }
+
+    /** What a node keeps beside its role's files. No fault strikes it. */
+    public SimDisk topFolder(String name) {
+        return topFolders.computeIfAbsent(name, first -> new SimDisk(world.random()));
     }
 
     private String zoneOf(String name) {

@@ -22,6 +22,7 @@ import java.time.Duration;
  * <pre>
  * lock               locked while a process uses the folder
  * owner, owner.copy  the {@link FolderLabel}
+ * seen-version       the {@link dev.shardlog.cluster.SeenVersion}
  * state/             the role's files
  * </pre>
  */
@@ -29,10 +30,12 @@ public final class DataFolder implements AutoCloseable {
     private static final Duration SCRUB_EVERY = Duration.ofSeconds(20);
 
     private final Path folder;
+    private final Disk top;
     private final FileChannel lock;
     private final FolderLabel label;
 
-    private DataFolder(Path folder, FileChannel lock, FolderLabel label) {
+    private DataFolder(Path folder, Disk top, FileChannel lock, FolderLabel label) {
+this.top = top;
         this.folder = folder;
         this.lock = lock;
         this.label = label;
@@ -47,7 +50,7 @@ public final class DataFolder implements AutoCloseable {
             }
             FolderLabel label = new FolderLabel(top, folder.toString(), node.cluster(), node.name());
             label.claim();
-            return new DataFolder(folder, lock, label);
+            return new DataFolder(folder, top, lock, label);
         } catch (IOException | Failure refused) {
             lock.close();
             throw refused;
@@ -67,6 +70,11 @@ public final class DataFolder implements AutoCloseable {
                             return Done.DONE;
                         })),
                 () -> scrub(loop, worker));
+    }
+
+    /** The folder itself. */
+    Disk top() {
+        return top;
     }
 
     /** The folder of the role's files. */

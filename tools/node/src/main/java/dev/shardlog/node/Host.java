@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -98,7 +99,7 @@ public final class Host {
                     0,
                     Liveness.UP);
             presence = ProcessFigures.addTo(
-                    new Membership(loop, metadata(), self),
+                    new Membership(loop, metadata(), self, SeenVersion.keep(loop, metadata(), node.data().top())),
                     loop,
                     metadata(),
                     node.credentials().tls(),

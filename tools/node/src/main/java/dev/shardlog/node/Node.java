@@ -63,6 +63,10 @@ public final class Node implements AutoCloseable {
         host.loop().execute(() -> data.scrub(host.loop()));
     }
 
+    DataFolder data() {
+        return data;
+    }
+
     DiskMonitor diskMonitor() {
         return diskMonitor;
     }

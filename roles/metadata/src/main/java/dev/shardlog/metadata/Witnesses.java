@@ -1,0 +1,86 @@
+package dev.shardlog.metadata;
+
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.Role;
+import dev.shardlog.loglet.Registry.Liveness;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster's nodes have told a {@link Gate} about the versions that they have seen. Nodes see only what is committed, so
+ * one that has seen more than a log holds proves that log old. And a command that no node has seen has had no effect.
+ */
+final class Witnesses {
+    private static final int MAX_NAMED = 8;
+
+    /** Who has to be heard before a log is taken. One that has seen more objects in any case. */
+    enum Need {
+        NOBODY,
+        HALF,
+        /** And at least half of all. */
+        EVERY_RUNNING_NODE
+    }
+
+    private final Map<String, Long> seen = new TreeMap<>();
+    private final Set<String> heard = new HashSet<>();
+
+    /** @param isFinal whether no earlier store can still commit, so that the node will see no more */
+    void hear(Testify testimony, boolean isFinal) {
+        seen.put(testimony.name(), testimony.version());
+        if (isFinal) {
+            heard.add(testimony.name());
+        }
+    }
+
+    /** What to wait for because nodes have seen more than this state; or null. */
+    @Nullable
+    String objection(ClusterState state) {
+        List<String> ahead = seen.entrySet().stream()
+                .filter(node -> node.getValue() > state.version())
+                .map(Map.Entry::getKey)
+                .toList();
+        return ahead.isEmpty()
+                ? null
+                : "a newer disk: the metadata here ends at version " + state.version()
+                        + ", and a later one has been seen by " + some(ahead);
+    }
+
+    /** Who is still to be heard; or null. */
+    @Nullable
+    String missing(ClusterState state, Need need) {
+        if (need == Need.NOBODY) {
+            return null;
+        }
+        List<Member> nodes = state.members().values().stream()
+                .filter(node -> node.role() != Role.METADATA && node.liveness() != Liveness.LOST)
+                .toList();
+        if (nodes.isEmpty()) {
+            // The cluster is new, or this is the disk that it was created with.
+            List<String> expected = state.settings().expected().entrySet().stream()
+                    .filter(node -> node.getValue() != Role.METADATA)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
+        }
+        List<Member> silent =
+                nodes.stream().filter(node -> !heard.contains(node.name())).toList();
+        List<String> running = silent.stream().filter(Member::up).map(Member::name).toList();
+        if (need == Need.EVERY_RUNNING_NODE && !running.isEmpty()) {
+            return some(running);
+        }
+        int lacking = silent.size() - nodes.size() / 2;
+        return lacking > 0 ? lacking + " of " + some(silent.stream().map(Member::name).toList()) : null;
+    }
+
+    private static String some(List<String> names) {
+        return names.size() <= MAX_NAMED
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, MAX_NAMED)) + " and " + (names.size() - MAX_NAMED) + " more";
+    }
+}

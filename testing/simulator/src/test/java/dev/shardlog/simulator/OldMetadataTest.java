@@ -1,0 +1,116 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SeenVersion;
+import dev.shardlog.testkit.SimDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One bad disk, where the other members' answers cannot make up for it. */
+final class OldMetadataTest {
+    private static final String FIRST = "metadata-1";
+
+    private static Scene withMembers(int count) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, count, 1, 2, 3, 1), BROKERS);
+        scene.call(0).await();
+        return scene;
+    }
+
+    private static void moveOn(Scene scene) {
+        scene.switchTo(OBJECTS);
+        scene.call(0).await();
+        scene.runMillis(1500);
+    }
+
+    private static void assertWaits(Scene scene, String reason) {
+        scene.runMillis(10_000);
+        assertThat(scene.cluster.condition(FIRST).waitingFor()).contains(reason);
+    }
+
+    private static List<String> others(Scene scene) {
+        return scene.cluster.names(Role.BROKER, Role.COORDINATOR, Role.OBJECT_LOG, Role.WRITER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneMemberWithAnOldDiskWaitsForItsLatest(boolean allRestart) {
+        Scene scene = withMembers(1);
+        SimDisk latest = scene.cluster.node(FIRST).disk();
+        SimDisk old = latest.copy();
+        moveOn(scene);
+
+        scene.cluster.node(FIRST).kill();
+        if (allRestart) {
+            others(scene).forEach(name -> scene.cluster.node(name).kill());
+        }
+        scene.cluster.topFolder(FIRST).delete(SeenVersion.FILE);
+        scene.cluster.start(FIRST, old);
+        if (allRestart) {
+            assertWaits(scene, "4 of broker-1, ");
+            others(scene).forEach(scene.cluster::reboot);
+        }
+        assertWaits(scene, "a newer disk");
+
+        scene.cluster.node(FIRST).kill();
+        scene.cluster.start(FIRST, latest);
+        assertThat(scene.verify()).isEqualTo(2);
+    }
+
+    @Test
+    void fiveMembersDoNotBecomeThreeThatLackCommands() {
+        Scene scene = withMembers(5);
+        scene.cluster.node(FIRST).kill();
+        scene.cluster.node("metadata-2").kill();
+        scene.runMillis(3000);
+        moveOn(scene);
+        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.start("metadata-3", new SimDisk(scene.world.random()));
+
+        scene.cluster.relistMembers(List.of("metadata-4", "metadata-5"), 0);
+        assertWaits(scene, "a newer disk");
+    }
+
+    @Test
+    void aMemberIsNotReplacedBesideAnOldDiskAndALaggard() {
+        Scene scene = withMembers(3);
+        SimDisk old = scene.cluster.node(FIRST).disk().copy();
+        scene.cluster.node("metadata-2").kill();
+        scene.runMillis(3000);
+        moveOn(scene);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.topFolder(name).delete(SeenVersion.FILE));
+        scene.cluster.start(FIRST, old);
+
+        scene.cluster.relistMembers(List.of("metadata-3"), 1);
+        assertWaits(scene, "to confirm that no later metadata has been seen, or an operator's word");
+        others(scene).forEach(scene.cluster::reboot);
+        assertWaits(scene, "a newer disk");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeOfMembersWaitsForANodeThatStoppedWithThem(boolean returns) {
+        Scene scene = withMembers(3);
+        scene.cluster.node("broker-1").kill();
+        scene.cluster.node("metadata-3").kill();
+        scene.cluster.relistMembers(List.of("metadata-3"), 1);
+        assertWaits(scene, "broker-1 to confirm");
+
+        if (returns) {
+            scene.cluster.reboot("broker-1");
+        } else {
+            scene.world.await(scene.cluster
+                    .process("writer-1")
+                    .metadata()
+                    .declareLost(scene.cluster.node("metadata-3").address()));
+        }
+        scene.switchTo(OBJECTS);
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+    }
+}
