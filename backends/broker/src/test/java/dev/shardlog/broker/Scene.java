@@ -44,10 +44,14 @@ final class Scene {
     private final Map<String, Backend> backends = new TreeMap<>();
 
     Scene(long seed, int brokerCount) {
+        this(seed, brokerCount, BrokerTuning.SMALL);
+    }
+
+    Scene(long seed, int brokerCount, BrokerTuning tuning) {
         world = new World(seed);
         wires = world.wires();
         registry = new FakeRegistry(world);
-        brokers = new Brokers(world, registry, brokerCount);
+        brokers = new Brokers(world, registry, brokerCount, tuning);
         for (String name : List.of("W", "S", "T")) {
             SimNode node = world.start(name);
             clients.put(name, node);

@@ -123,7 +123,7 @@ public final class BlockStore {
 
     /** Takes in a file that has turned up, by scanning it. */
     void adopt(long id) {
-        catalog.markDamaged(catalog.add(new FileIndex(id, FileFrames.FIRST_AT, false, List.of()), 0));
+        catalog.adopt(id, 0);
     }
 
     void expect(SegmentId segment, Ranges offsets) {

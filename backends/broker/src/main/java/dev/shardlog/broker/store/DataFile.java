@@ -43,6 +43,10 @@ final class DataFile {
     boolean hasUnreadable;
 
     long scannedNs;
+    /** The file that its header named at the last scan. It is another after a swap of names. */
+    long idInHeader;
+    /** Whether the journal was writing that file then, so that the scan may have missed blocks. */
+    boolean scannedEarly;
 
     /** Whether the regrouper is copying it. */
     boolean rewriting;
@@ -55,6 +59,7 @@ final class DataFile {
 
     DataFile(long id, long bornNs) {
         this.id = id;
+this.idInHeader = id;
         this.bornNs = bornNs;
         this.shrunkNs = bornNs;
     }
@@ -83,6 +88,11 @@ final class DataFile {
     /** Whether it may hold blocks that its extents do not list, and that are not known to be held elsewhere. */
     boolean mustBeKept() {
         return state == State.SUSPECT || state == State.SALVAGED;
+    }
+
+    /** What its name must hold for it to be deleted or overwritten. A worker may use it. */
+    Identity identity() {
+        return new Identity(nameOf(id), idInHeader, !isSound());
     }
 
     boolean isUnused() {

@@ -1,5 +1,7 @@
 package dev.shardlog.broker.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.loglet.SegmentId;
@@ -39,6 +41,9 @@ final class ExtentIndex {
     private final NavigableMap<Long, DataFile> files = new TreeMap<>();
     private final Map<SegmentId, Holding> holdings = new LinkedHashMap<>();
     private final Deque<SegmentId> turns = new ArrayDeque<>();
+    /** The files that the journal has open, with one that it has opened ahead and that is not listed yet. */
+    private final Set<Long> beingWritten = new HashSet<>();
+
     private long damageFound;
     private long lossesToDamage;
 
@@ -48,6 +53,15 @@ final class ExtentIndex {
 
     NavigableMap<Long, DataFile> files() {
         return files;
+    }
+
+    Set<Long> beingWritten() {
+        return beingWritten;
+    }
+
+    /** Takes in a file that may hold anything, by scanning it. */
+    void adopt(long id, long sizeBytes) {
+        markDamaged(add(new FileIndex(id, FileFrames.FIRST_AT, false, List.of()), sizeBytes));
     }
 
     DataFile file(long id) {
@@ -135,13 +149,14 @@ final class ExtentIndex {
     /** Keeps a file that a scan did not find sound, until {@link #releaseSalvaged}. */
     void keep(DataFile file, FileScan scan) {
         file.state = DataFile.State.SALVAGED;
-        file.hasUnreadable = scan.metUnreadable();
+        file.idInHeader = scan.idInHeader();
+file.hasUnreadable = scan.metUnreadable();
         file.scannedNs = loop.nowNs();
     }
 
     void releaseSalvaged() {
         for (DataFile file : files.values()) {
-            if (file.state == DataFile.State.SALVAGED) {
+            if (file.state == DataFile.State.SALVAGED && !file.scannedEarly) {
                 file.state = DataFile.State.REPLACED;
             }
         }

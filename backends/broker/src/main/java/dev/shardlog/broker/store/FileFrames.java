@@ -48,7 +48,7 @@ final class FileFrames {
     }
 
     /** The length of the blocks of the file's frame at a position, or -1 if no sound header of one lies there. */
-    static int lengthAt(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
+    private static int lengthAt(PageReader in, Disk.File file, long id, int position, int limit) throws IOException {
         Header header = headerAt(in, file, position, limit);
         return header != null && header.fileId() == id ? header.length() : -1;
     }

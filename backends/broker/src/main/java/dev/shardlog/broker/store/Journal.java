@@ -171,17 +171,39 @@ final class Journal {
 
     private CompletableFuture<Opened> openOn(Worker worker, PageWriter out) {
         long id = loop.random().nextLong();
-        String spare = space.takeSpare();
-        return worker.run(() -> open(out, id, spare));
+        catalog.beingWritten().add(id);
+        return recycle(worker, space.takeSpare(), id)
+                .thenCompose(done -> worker.run(() -> open(out, id)))
+                .whenComplete((opened, diskFull) -> {
+                    if (diskFull != null) {
+                        catalog.beingWritten().remove(id);
+                    }
+                });
     }
 
-    private Opened open(PageWriter out, long id, @Nullable String spare) throws IOException {
-        String name = DataFile.nameOf(id);
-        if (spare != null) {
-            // A spare that has gone missing is made anew, since it held nothing.
-            disk.open(spare).close();
-            disk.rename(spare, name);
+    /** Gives a spare the name of {@code id}, unless its own name holds something else. */
+    private CompletableFuture<Done> recycle(Worker worker, @Nullable DataFile spare, long id) {
+        if (spare == null) {
+            return Done.now();
         }
+        Identity identity = spare.identity();
+        return worker.run(() -> {
+                    boolean isSpare = identity.isOn(disk);
+                    if (isSpare) {
+                        disk.rename(identity.name(), DataFile.nameOf(id));
+                    }
+                    return isSpare;
+                })
+                .thenApply(renamed -> {
+                    if (!renamed) {
+                        catalog.adopt(spare.id, spare.sizeBytes);
+                    }
+                    return Done.DONE;
+                });
+    }
+
+    private Opened open(PageWriter out, long id) throws IOException {
+        String name = DataFile.nameOf(id);
         Disk.File handle = disk.openDirect(name);
         try {
             disk.syncFolder();
@@ -210,7 +232,7 @@ final class Journal {
             }
         });
         loop.when(
-                closed,
+ closed.whenComplete((sizeBytes, diskFull) -> catalog.beingWritten().remove(file.id)),
                 sizeBytes -> {
                     index.releaseRuns();
                     space.grow(file, sizeBytes);

@@ -1,5 +1,6 @@
 package dev.shardlog.broker.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -117,7 +118,7 @@ final class Regrouper {
             source.pins++;
             source.rewriting = true;
         });
-        boolean distrusts = catalog.damageFound() > 0;
+        
         Copy copy = new Copy(
                 loop.random().nextLong(),
                 sources.stream()
@@ -129,7 +130,8 @@ final class Regrouper {
         loop.when(
                 inSteps(new Preload(sources.size() > 1 ? sources : List.of())::step)
                         .thenCompose(loaded -> inSteps(copy::step))
-                        .thenCompose(copied -> inSteps(() -> copy.readBack(distrusts)))
+                        .thenCompose(copied -> worker.run(copy::close))
+.thenCompose(closed -> inSteps(copy::readBack))
                         .thenCompose(checked -> worker.run(copy::finish)),
                 sizeBytes -> {
                     space.grow(catalog.add(copy.index(), 0), sizeBytes);
@@ -147,9 +149,13 @@ final class Regrouper {
                 fullOrDamaged -> {
                     copy.damage.forEach(catalog::markDamaged);
                     sources.forEach(Regrouper::release);
-                    loop.detach(worker.run(copy::discard)
-                            .thenCompose(done -> loop.sleep(tuning.settle()))
-                            .thenRun(() -> busy = false));
+                    loop.after(worker.run(copy::discard)
+                            .thenCompose(deleted -> {
+                                if (!deleted) {
+                                    catalog.adopt(copy.id, 0);
+                                }
+                                return loop.sleep(tuning.settle());
+                            }), () -> busy = false);
                 });
     }
 
@@ -199,6 +205,9 @@ final class Regrouper {
         private final Deque<Gather.Want> left = new ArrayDeque<>();
         private final List<Extent> extents = new ArrayList<>();
         private final ExtentBuilder builder;
+        /** It stays open while it is written, since its name could come to be another file's. */
+        private Disk.@Nullable File draft;
+
         private int framesEnd = FileFrames.FIRST_AT;
         private int checkedTo = FileFrames.FIRST_AT;
 
@@ -234,40 +243,57 @@ final class Regrouper {
                 builder.add(block, position);
                 position += block.size();
             }
-            try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
-                framesEnd = FileFrames.write(out, file, id, framesEnd, List.of(Block.join(blocks)));
-            }
+            framesEnd = FileFrames.write(out, draft(), id, framesEnd, List.of(Block.join(blocks)));
             return !left.isEmpty();
         }
 
-        /**
-         * Checks that a frame has reached the disk, and says whether more are left. Reading all of it back would add
-         * half to the cost of merging, so that is for a disk that has shown damage; otherwise its header does.
-         */
-        boolean readBack(boolean whole) throws IOException {
+        private Disk.File draft() throws IOException {
+            draft = draft == null ? disk.openDirect(DataFile.draftNameOf(id)) : draft;
+            return draft;
+        }
+
+        Done close() throws IOException {
+            try (Disk.File file = draft()) {
+                draft = null;
+                index().write(out, file);
+                return Done.DONE;
+            }
+        }
+
+        /** Checks each block of a frame as the disk has it, and says whether more frames are left. */
+        boolean readBack() throws IOException {
             try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
-                int length = FileFrames.lengthAt(in, file, id, checkedTo, 0);
-                if (length < 0 || (whole && FileFrames.check(in, file, id, id, checkedTo, framesEnd) < 0)) {
+                checkedTo = FileFrames.check(in, file, id, id, checkedTo, framesEnd);
+                if (checkedTo < 0) {
                     throw Failure.unknown("a rewritten file does not read back");
                 }
-                checkedTo = PageWriter.roundUp(checkedTo + FileFrames.HEADER_BYTES + length);
                 return checkedTo < framesEnd;
             }
         }
 
         long finish() throws IOException {
             try (Disk.File file = disk.openDirect(DataFile.draftNameOf(id))) {
-                index().write(out, file);
                 index().releaseRuns();
-                disk.rename(DataFile.draftNameOf(id), DataFile.nameOf(id));
-                disk.syncFolder();
+                publish();
                 return file.size();
             }
         }
 
-        Done discard() throws IOException {
-            disk.delete(DataFile.draftNameOf(id));
-            return Done.DONE;
+        /** Returns false if the draft's name holds another file, which is kept under this one's id. */
+        boolean discard() throws IOException {
+            if (draft != null) {
+                draft.close();
+            }
+            boolean deleted = new Identity(DataFile.draftNameOf(id), id, true).delete(disk);
+            if (!deleted) {
+                publish();
+            }
+            return deleted;
+        }
+
+        private void publish() throws IOException {
+            disk.rename(DataFile.draftNameOf(id), DataFile.nameOf(id));
+            disk.syncFolder();
         }
 
         /** An extent larger than a step goes on in the next. */

@@ -1,5 +1,6 @@
 package dev.shardlog.broker.store;
 
+import java.util.Set;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
@@ -42,7 +43,8 @@ final class Salvager {
         return !file.open
                 && !file.rewriting
                 && (file.state == DataFile.State.SUSPECT
-                        || (file.state == DataFile.State.SALVAGED
+                        || (file.scannedEarly && !catalog.beingWritten().contains(file.idInHeader))
+ || (file.state == DataFile.State.SALVAGED
                                 && file.hasUnreadable
                                 && loop.hasElapsed(file.scannedNs, retryAfter)));
     }
@@ -52,11 +54,13 @@ final class Salvager {
         file.pins++;
         file.state = DataFile.State.SUSPECT;
         FileScan scan = new FileScan(in, file.id);
+Set<Long> growing = Set.copyOf(catalog.beingWritten());
         loop.when(
                 run(scan, DataFile.nameOf(file.id)),
                 done -> {
                     file.pins--;
                     catalog.salvaged(file, scan);
+file.scannedEarly = growing.contains(file.idInHeader);
                     busy = false;
                     tend();
                 },

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * overwriting one is faster than growing a new one, and deleting many at once stalls every sync on the disk.
  */
 final class Space {
+    /** @param strangers those whose names turned out to hold something else, and were left */
+    private record Swept(List<DataFile> strangers, long freeBytes) {}
+
     private final Loop loop;
     private final Disk disk;
     private final ExtentIndex catalog;
@@ -62,9 +65,9 @@ final class Space {
         measured(0);
     }
 
-    /** Hands over the name of the oldest spare, if there is one. */
-    @Nullable
-    String takeSpare() {
+    /** Hands over the oldest spare, if there is one. */
+@Nullable
+DataFile takeSpare() {
         wantedNs = loop.nowNs();
         return catalog.files().values().stream()
                 .filter(this::isSpare)
@@ -83,19 +86,22 @@ final class Space {
         if (busy) {
             return;
         }
-        List<String> names = dueForDeletion().stream().map(this::forget).toList();
+        List<DataFile> due = dueForDeletion().stream().map(this::forget).toList();
+        List<Identity> identities = due.stream().map(DataFile::identity).toList();
         busy = true;
-        CompletableFuture<Long> measurement = worker.run(() -> {
-            for (String name : names) {
-                disk.delete(name);
+        CompletableFuture<Swept> swept = worker.run(() -> {
+            List<DataFile> strangers = new ArrayList<>();
+            for (int file = 0; file < due.size(); file++) {
+                if (!identities.get(file).delete(disk)) {
+                    strangers.add(due.get(file));
+                }
             }
-            return disk.freeBytes();
+            return new Swept(strangers, disk.freeBytes());
         });
         loop.when(
-                measurement,
-                bytes -> {
-                    busy = false;
-                    measured(bytes);
+                swept, result -> { busy = false;
+ result.strangers().forEach(file -> catalog.adopt(file.id, file.sizeBytes));
+ measured(result.freeBytes());
                 },
                 failure -> busy = false);
     }
@@ -133,8 +139,8 @@ final class Space {
                 && file.sizeBytes <= 2L * tuning.fileBytes();
     }
 
-    private String forget(DataFile file) {
+    private DataFile forget(DataFile file) {
         catalog.files().remove(file.id);
-        return DataFile.nameOf(file.id);
+        return file;
     }
 }
