@@ -14,7 +14,8 @@
 
 /* Given with -D: POSITIONS; OWNERS, of which the first WRITERS write and each start up to CUTS more segments; the
  * backend of the FIRST segment and of all LATER ones; ANNOUNCE, if takeovers may announce their first segments, which
- * needs the CONTRACT backend; WINDOWS, if shared objects give way to windows; and any WITHOUT_ switch, which removes a guard. */
+ * needs the CONTRACT backend; WINDOWS, if shared objects give way to windows; WITHDRAW, if links may be refused for good;
+ * and any WITHOUT_ switch, which removes a guard. */
 
 #define PER_OWNER (CUTS + 1)
 #define SEGMENTS (OWNERS * PER_OWNER)
@@ -31,6 +32,7 @@ byte sent[SEGMENTS];      /* its writer has appended all below this */
 byte confirmed[SEGMENTS]; /* its backend has said that all below this is durable; the writer may hear later */
 byte after[SEGMENTS];     /* the segment that its link ends, at its start */
 bit proposed[SEGMENTS];
+bit refused[SEGMENTS];    /* a broker of it has restarted, so the chain will never link it */
 bit announcing[SEGMENTS]; /* its owner has asked the chain to announce it */
 bit adopts[SEGMENTS];     /* its link adds the announced segment before it, too */
 bit swept[SEGMENTS];      /* Chain.fate has called it dead, so its data is gone */
@@ -123,6 +125,12 @@ inline sweep() {
 #define MAY_GO_AHEAD (announced == next && openingConfirmed[next])
 #endif
 
+#ifdef WITHOUT_FINAL_REFUSAL
+#define MAY_WITHDRAW (!linked[next])
+#else
+#define MAY_WITHDRAW refused[next]
+#endif
+
 inline bridge(previous, from) {
     next = me * PER_OWNER + number;
     number++;
@@ -199,6 +207,11 @@ proctype Owner(byte me) {
            BRIDGING && !proposed[next] && ROLL_IS_READY;
            proposed[next] = 1;
        }
+    :: d_step { /* Hear that the link never will, and withdraw the cut. */
+           current != NONE && BRIDGING && proposed[next] && MAY_WITHDRAW;
+           next = NONE;
+           reveal(current, released);
+       }
     :: d_step { /* Hear that the link has committed. */
            BRIDGING && linked[next];
            current = next;
@@ -224,7 +237,7 @@ proctype Owner(byte me) {
 proctype Link(byte s) {
     do
     :: d_step {
-           proposed[s] && EPOCH_FITS && LAST_FITS;
+           proposed[s] && !refused[s] && EPOCH_FITS && LAST_FITS;
            if
            :: adopts[s] -> linked[after[s]] = 1; reveal(last, start[after[s]]);
            :: else;
@@ -237,6 +250,12 @@ proctype Link(byte s) {
            reveal(after[s], start[s]);
            sweep();
        }
+#ifdef WITHDRAW
+    :: d_step { /* Roster.wroteToFormerBroker comes to hold, for good. */
+           opened[s] && !linked[s] && !refused[s];
+           refused[s] = 1;
+       }
+#endif
     :: d_step { /* Chain.announce. */
            announcing[s] && announced == NONE && EPOCH_OF(s) == epoch && s > last;
            announced = s;

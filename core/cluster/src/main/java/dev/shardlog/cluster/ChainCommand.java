@@ -16,14 +16,20 @@ public sealed interface ChainCommand extends Command {
     /** A writer links segments, and records which open segments have a durable checkpoint. */
     @WireName("Extend")
     record Extend(List<Link> links, List<SegmentId> checkpointed) implements ChainCommand {
+        /** Whether a link that has not committed by this state never will. No run of a broker returns, so this stays true. */
+        public static boolean refuses(ClusterState state, Link link) {
+            return Roster.wroteToFormerBroker(state, link.next().placement());
+        }
+
         @Override
         public void applyTo(Draft draft) {
             links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> {
                 Chain linked = shard.chain().link(link);
-                // A writer proposes a link until it commits, so one that never may is made to take the shard over.
-                return Roster.wroteToFormerBroker(draft, link.next().placement()) && !linked.equals(shard.chain())
-                        ? shard.ownedBy(shard.owner())
-                        : shard.with(linked);
+                if (linked.equals(shard.chain()) || !Roster.wroteToFormerBroker(draft, link.next().placement())) {
+                    return shard.with(linked);
+                }
+                // The writer withdraws a cut. It has no segment to go back to from a first link, so it takes over again.
+                return shard.isOpen() ? shard : shard.ownedBy(shard.owner());
             }));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Open      -> Rolling    a roll
  * Open      -> Bridging   a cut
  * Rolling   -> Bridging   the old segment has made all before the end durable; or a cut replaces the roll
- * Bridging  -> Open       the link commits
+ * Bridging  -> Open       the link commits; or it never can, and the old segment goes on alone
  * any       -> Closed     the shard is given up
  * </pre>
  */

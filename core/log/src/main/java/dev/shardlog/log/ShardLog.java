@@ -218,6 +218,18 @@ public final class ShardLog {
         bridge(Destination.of(segment()), current().appendedLength(), current().bytes());
     }
 
+    /**
+     * Goes back to the old segment, which holds all that was released over the bridge. The caller must know that the link has
+     * not committed, and never can. It asks nothing of either backend, so a cut can follow even if the old one is dead.
+     */
+    public void withdrawCut() {
+        if (state instanceof LogState.Bridging bridging) {
+            bridging.next().close();
+            become(new LogState.Open(bridging.old()));
+            advance();
+        }
+    }
+
     private void bridge(Destination to, long length, long bytes) {
         OpenSegment old = current();
         long start = old.segment.positionAfter(length);

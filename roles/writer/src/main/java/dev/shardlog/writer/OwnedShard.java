@@ -1,5 +1,8 @@
 package dev.shardlog.writer;
 
+import dev.shardlog.log.Link;
+import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
@@ -119,9 +122,13 @@ final class OwnedShard {
         return ofNames == null ? refusal : ofNames;
     }
 
-    void observe(Chain chain) {
+    void observe(ClusterState state) {
         if (log != null) {
-            log.observe(chain);
+            log.observe(state.shard(number).chain());
+            Link link = log.proposal();
+            if (link != null && ChainCommand.Extend.refuses(state, link)) {
+                log.withdrawCut();
+            }
             unparkAll();
         }
     }

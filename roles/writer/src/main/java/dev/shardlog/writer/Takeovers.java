@@ -129,6 +129,6 @@ final class Takeovers {
         }
         owned.start(new ShardLog(
                 loop, chains, tuning, events, owned.number, owned.epoch, found, first.get(), announcement));
-        owned.observe(shard.chain());
+        owned.observe(metadata.state());
     }
 }

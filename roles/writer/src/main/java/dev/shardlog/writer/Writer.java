@@ -131,7 +131,7 @@ public final class Writer {
                     owned.order = shard.order();
                     fallback.ordered(shard.desired());
                 }
-                owned.observe(shard.chain());
+                owned.observe(state);
             } else if (joined && shard.owner().equals(presence.name())) {
                 gained.add(gain(shard));
             }

@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.testkit.Wires;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -162,5 +163,27 @@ class FallbackTest {
         scene.switchTo(OBJECTS);
         scene.call(0).await();
         assertThat(scene.verify()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aShardLeavesADeadBackendAlthoughBrokersRestartBeforeItsLinkCommits(int restarted) {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 2, 3, 1), OBJECTS);
+        scene.call(0).await();
+        int epoch = scene.shard(0).chain().epoch();
+        Wires.Rule links = scene.holdLinksOf(scene.owner(0));
+        List<String> services = scene.cluster.names(Role.OBJECT_LOG);
+        services.forEach(name -> scene.cluster.node(name).kill());
+        CompletableFuture<Ack> waiting = scene.call(0).send();
+        scene.until("a proposed link", () -> links.hits() > 0);
+        scene.cluster.names(Role.BROKER).subList(0, restarted).forEach(scene.cluster::reboot);
+        scene.runMillis(1000);
+        links.lift();
+
+        assertThat(scene.world.await(waiting).position()).isEqualTo(1);
+        assertThat(scene.shard(0).chain().epoch()).isEqualTo(epoch);
+        assertThat(scene.open(0).backend()).isEqualTo(BROKERS);
+        services.forEach(scene.cluster::reboot);
+        assertThat(scene.verify()).isEqualTo(2);
     }
 }
