@@ -1,6 +1,6 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
@@ -48,6 +48,7 @@ public final class Membership implements Presence {
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
+metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
@@ -137,26 +138,24 @@ public final class Membership implements Presence {
     private void beat() {
         Condition said = metadata.withProblems(condition);
         answeredNs.keySet().retainAll(metadata.members());
-        if (!listed && !metadata.reachable()) {
-            metadata.members().forEach(this::testify);
-        }
+        
         for (Address member : listed ? metadata.members() : List.<Address>of()) {
             long sinceAnswerNs = loop.awakeNs() - answeredNs.computeIfAbsent(member, unasked -> loop.awakeNs());
             long ageNs = Math.max(
                     0, sinceAnswerNs - loop.timings().overdueHeartbeat().toNanos());
             loop.when(
-                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs)),
+                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs, seen())),
                     done -> answeredNs.put(member, loop.awakeNs()),
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {
                             answeredNs.put(member, loop.awakeNs());
-                            testify(member);
+                            
                         }
                     });
         }
     }
 
-    private void testify(Address member) {
-        metadata.testify(member, new Testify(name(), Math.max(seenEarlier, metadata.state().version())));
+    private long seen() {
+        return Math.max(seenEarlier, metadata.state().version());
     }
 }

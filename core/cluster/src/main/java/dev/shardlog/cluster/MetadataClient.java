@@ -1,7 +1,7 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -68,6 +68,7 @@ public final class MetadataClient implements Metadata {
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
     private String name = "";
+private Supplier<@Nullable Testimony> testimony = () -> null;
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
@@ -277,8 +278,8 @@ public final class MetadataClient implements Metadata {
         });
     }
 
-    void testify(Address member, Testify testimony) {
-        loop.after(network.call(member, testimony, timings.nodeSilence()), () -> {});
+    void testifyWith(Supplier<@Nullable Testimony> latest) {
+        testimony = latest;
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
@@ -330,7 +331,7 @@ public final class MetadataClient implements Metadata {
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    seeker.poll(new FollowCommands(state().version())).thenCompose(this::absorb),
+                    seeker.poll(new FollowCommands(state().version(), testimony.get())).thenCompose(this::absorb),
                     now -> follow(),
                     failure -> loop.schedule(timings.metadataHedge(), this::follow));
             return;
@@ -408,7 +409,7 @@ public final class MetadataClient implements Metadata {
             step = needsWhole
                     ? fetch(member, version)
                     : fetchTimeout
-                            .call(allowed -> network.call(member, new FollowCommands(state().version()), allowed))
+                            .call(allowed -> network.call(member, new FollowCommands(state().version(), null), allowed))
                             .thenCompose(more -> copy.apply(more) ? completedFuture(state()) : fetch(member, version));
             step = step.whenComplete((reached, error) -> fetching = null);
             fetching = step;

@@ -77,9 +77,13 @@ public final class MetadataProtocol {
     @WireName("metadata.sync-state")
     public record SyncState(long since) implements Request<Delta> {}
 
-    /** A long poll, to any member that knows of a leader. */
+    /**
+     * A long poll, to any member that knows of a leader.
+     *
+     * @param testimony from a node that sends no heartbeats yet
+     */
     @WireName("metadata.follow-commands")
-    public record FollowCommands(long since) implements Request<Delta> {}
+    public record FollowCommands(long since, @Nullable Testimony testimony) implements Request<Delta> {}
 
     /** A long poll, to the node that is the caller's relay. */
     @WireName("metadata.relay-commands")
@@ -94,9 +98,10 @@ public final class MetadataProtocol {
      *
      * @param ageNs by how much it is dated back. A node that gets no answers is of no use, however well it is heard, so its
      *     heartbeats count only as of the member's last answer
+     * @param seen the version of its {@link Testimony}
      */
     @WireName("metadata.node-heartbeat")
-    public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs)
+    public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs, long seen)
             implements Request<Delta> {}
 
     /** From the leader, to a node that has gone quiet. None serves it: saying so is all the answer that is needed. */
@@ -115,9 +120,8 @@ public final class MetadataProtocol {
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}
 
-    /** To a member that may be waiting at its gate: the newest version that this node has seen, in any of its runs. */
-    @WireName("metadata.testify")
-    public record Testify(String name, long version) implements Request<Done> {}
+    /** The newest version that a node has seen, in any of its runs. It is for a member that waits at its gate. */
+    public record Testimony(String name, long version) {}
 
     /** To any member. The answer is true if it runs on a disk that is neither empty nor damaged. */
     @WireName("metadata.ask-sound")

@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import java.util.stream.Collectors;
 import dev.shardlog.metadata.Witnesses.Need;
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
@@ -164,7 +164,7 @@ final class Gate {
                         .anyMatch(seat -> seat != null && seat.members().contains(member));
     }
 
-    void hear(Testify testimony) {
+    void hear(Testimony testimony) {
         witnesses.hear(testimony, obstacle() == null);
     }
 

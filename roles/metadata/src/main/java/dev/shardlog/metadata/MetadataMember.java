@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.MetadataProtocol.AskSound;
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -270,12 +270,7 @@ public final class MetadataMember {
     }
 
     private void serveNodes() {
-        network.serve(Testify.class, testimony -> {
-            if (gate != null) {
-                gate.hear(testimony);
-            }
-            return Done.now();
-        });
+        
         serveAsLeader(
                 CommitCommand.class,
                 (parts, request) -> parts.consensus()
@@ -298,11 +293,13 @@ public final class MetadataMember {
                 (parts, request) -> completedFuture(
                         parts.fitness().annotate(parts.detector().conditions())));
         network.serve(NodeHeartbeat.class, beat -> {
-            running().detector().heard(beat);
+            hear(new Testimony(beat.name(), beat.seen()));
+running().detector().heard(beat);
             return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader()));
         });
         network.serve(FollowCommands.class, request -> {
-            var _ = knownLeader();
+            hear(request.testimony());
+var _ = knownLeader();
             return feed.poll(request.since());
         });
         network.serve(FetchState.class, request -> {
@@ -311,6 +308,12 @@ public final class MetadataMember {
             }
             return completedFuture(StatePieces.offer(transfers, feed.ledger().checked()));
         });
+    }
+
+    private void hear(@Nullable Testimony testimony) {
+        if (gate != null && testimony != null) {
+            gate.hear(testimony);
+        }
     }
 
     /** A follower passes such a request on. */

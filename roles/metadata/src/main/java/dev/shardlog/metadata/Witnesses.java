@@ -2,7 +2,7 @@ package dev.shardlog.metadata;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import java.util.HashSet;
@@ -31,8 +31,8 @@ final class Witnesses {
     private final Set<String> heard = new HashSet<>();
 
     /** @param isFinal whether no earlier store can still commit, so that the node will see no more */
-    void hear(Testify testimony, boolean isFinal) {
-        seen.put(testimony.name(), testimony.version());
+    void hear(Testimony testimony, boolean isFinal) {
+        seen.merge(testimony.name(), testimony.version(), Math::max);
         if (isFinal) {
             heard.add(testimony.name());
         }

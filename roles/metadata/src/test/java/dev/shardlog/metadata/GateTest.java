@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -371,5 +372,21 @@ final class GateTest {
         assertThat(rig.waitingFor(wiped)).contains("a copy of the log from m" + leader);
         rig.nodes[leader].resume();
         assertThat(rig.written()).isEqualTo(50);
+    }
+
+    @Test
+    void aNodeRemembersItsVersionThroughAPowerLossButNotPastDamage() {
+        Rig rig = Rig.running(19, 1);
+        SimNode node = rig.world.start("node");
+        MetadataClient client = rig.client(node);
+        assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
+        rig.write(client, 0, 10);
+        rig.runMillis(100);
+        node.kill();
+        node.disk().losePower();
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(client.state().version());
+
+        node.disk().flipBit(SeenVersion.FILE, 5);
+        assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
     }
 }

@@ -1,6 +1,7 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.Testify;
+import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
@@ -133,7 +134,7 @@ final class Rig {
         SimNode node = world.start("witnesses");
         node.every(Duration.ofMillis(100), () -> {
             for (String name : names) {
-                node.after(node.network().call(addresses.getFirst(), new Testify(name, 0), Duration.ofSeconds(1)), () -> {});
+                node.after(node.network().call(addresses.getFirst(), new FollowCommands(Long.MAX_VALUE, new Testimony(name, 0)), Duration.ofSeconds(1)), () -> {});
             }
         });
     }

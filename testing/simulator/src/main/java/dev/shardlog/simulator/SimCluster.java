@@ -71,7 +71,7 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
-    private final Map<String, SimDisk> topFolders = new HashMap<>();
+    private final Map<String, Long> seenVersions = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
@@ -183,7 +183,8 @@ public final class SimCluster {
         String backend = backendOf.getOrDefault(name, usualBackend(role));
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
         Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
-        long seen = SeenVersion.keep(node, process.metadata(), topFolder(name));
+        long seen = seenVersions.getOrDefault(name, 0L);
+        process.metadata().onChange(() -> seenVersions.merge(name, process.metadata().state().version(), Math::max));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self, seen)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
@@ -199,9 +200,9 @@ public final class SimCluster {
         }
     }
 
-    /** What a node keeps beside its role's files. No fault strikes it. */
-    public SimDisk topFolder(String name) {
-        return topFolders.computeIfAbsent(name, first -> new SimDisk(world.random()));
+    /** Loses a node's {@link SeenVersion}, which otherwise outlives every fault here. */
+    public void forgetSeenVersion(String name) {
+        seenVersions.remove(name);
     }
 
     private String zoneOf(String name) {

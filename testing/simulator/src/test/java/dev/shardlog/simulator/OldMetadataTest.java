@@ -5,7 +5,6 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.Role;
-import dev.shardlog.cluster.SeenVersion;
 import dev.shardlog.testkit.SimDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,7 @@ final class OldMetadataTest {
         if (allRestart) {
             others(scene).forEach(name -> scene.cluster.node(name).kill());
         }
-        scene.cluster.topFolder(FIRST).delete(SeenVersion.FILE);
+        scene.cluster.forgetSeenVersion(FIRST);
         scene.cluster.start(FIRST, old);
         if (allRestart) {
             assertWaits(scene, "4 of broker-1, ");
@@ -84,7 +83,7 @@ final class OldMetadataTest {
         scene.runMillis(3000);
         moveOn(scene);
         scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
-        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.topFolder(name).delete(SeenVersion.FILE));
+        scene.cluster.names(Role.METADATA).forEach(scene.cluster::forgetSeenVersion);
         scene.cluster.start(FIRST, old);
 
         scene.cluster.relistMembers(List.of("metadata-3"), 1);
