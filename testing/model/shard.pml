@@ -32,7 +32,7 @@ byte sent[SEGMENTS];      /* its writer has appended all below this */
 byte confirmed[SEGMENTS]; /* its backend has said that all below this is durable; the writer may hear later */
 byte after[SEGMENTS];     /* the segment that its link ends, at its start */
 bit proposed[SEGMENTS];
-bit refused[SEGMENTS];    /* a broker of it has restarted, so the chain will never link it */
+bit refused[SEGMENTS];    /* its place has become unfit, so the chain will never link it */
 bit announcing[SEGMENTS]; /* its owner has asked the chain to announce it */
 bit adopts[SEGMENTS];     /* its link adds the announced segment before it, too */
 bit swept[SEGMENTS];      /* Chain.fate has called it dead, so its data is gone */
@@ -251,7 +251,7 @@ proctype Link(byte s) {
            sweep();
        }
 #ifdef WITHDRAW
-    :: d_step { /* Roster.wroteToFormerBroker comes to hold, for good. */
+    :: d_step { /* LateLinks refuses it, for good. */
            opened[s] && !linked[s] && !refused[s];
            refused[s] = 1;
        }

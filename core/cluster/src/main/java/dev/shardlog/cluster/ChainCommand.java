@@ -16,21 +16,9 @@ public sealed interface ChainCommand extends Command {
     /** A writer links segments, and records which open segments have a durable checkpoint. */
     @WireName("Extend")
     record Extend(List<Link> links, List<SegmentId> checkpointed) implements ChainCommand {
-        /** Whether a link that has not committed by this state never will. No run of a broker returns, so this stays true. */
-        public static boolean refuses(ClusterState state, Link link) {
-            return Roster.wroteToFormerBroker(state, link.next().placement());
-        }
-
         @Override
         public void applyTo(Draft draft) {
-            links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> {
-                Chain linked = shard.chain().link(link);
-                if (linked.equals(shard.chain()) || !Roster.wroteToFormerBroker(draft, link.next().placement())) {
-                    return shard.with(linked);
-                }
-                // The writer withdraws a cut. It has no segment to go back to from a first link, so it takes over again.
-                return shard.isOpen() ? shard : shard.ownedBy(shard.owner());
-            }));
+            links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> LateLinks.link(draft, shard, link)));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
         }
     }
@@ -41,7 +29,7 @@ public sealed interface ChainCommand extends Command {
         @Override
         public void applyTo(Draft draft) {
             segments.stream()
-                    .filter(segment -> !Roster.wroteToFormerBroker(draft, segment.placement()))
+                    .filter(segment -> LateLinks.isFit(draft, segment))
                     .forEach(segment -> draft.changeChain(segment.id().shard(), chain -> chain.announce(segment)));
         }
     }

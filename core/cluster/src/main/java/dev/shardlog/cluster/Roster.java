@@ -88,16 +88,12 @@ final class Roster {
      * keeps in mind that its disk began empty only for the segments that a chain named when it joined.
      */
     static boolean wroteToFormerBroker(Draft draft, Placement placement) {
-        return !draft.replaysOldLog() && wroteToFormerBroker(draft.before, placement);
-    }
-
-    static boolean wroteToFormerBroker(ClusterState state, Placement placement) {
-        return placement.holders().stream().anyMatch(holder -> {
-                    Member member = state.members().get(holder.name());
+        return !draft.replaysOldLog() && placement.holders().stream().anyMatch(holder -> {
+                    Member member = draft.before.members().get(holder.name());
                     return holder.incarnation() != 0
                             && member != null
                             && member.role() == Role.BROKER
-                            && (member.incarnation() != holder.incarnation() || state.hasLeft(holder.name()));
+                            && (member.incarnation() != holder.incarnation() || draft.before.hasLeft(holder.name()));
                 });
     }
 

@@ -149,7 +149,7 @@ rig.testifyAs(longName(0));
             rig.world.await(source.ask(request)
                     .thenCompose(first -> Transfers.fetch(source, first, piece -> sizes.add(piece.length))));
         }
-        sizes.add(Wire.encode(rig.world.await(probe.network().call(leader, new FollowCommands(0), limit))).length);
+        sizes.add(Wire.encode(rig.world.await(probe.network().call(leader, new FollowCommands(0, null), limit))).length);
         assertThat(sizes).hasSizeGreaterThan(50).allMatch(size -> size < 2 * Transfers.PIECE_BYTES);
         assertThat(rig.world.await(rig.client().sync())).isEqualTo(client.state());
     }

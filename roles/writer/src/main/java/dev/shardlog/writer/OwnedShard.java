@@ -2,7 +2,7 @@ package dev.shardlog.writer;
 
 import dev.shardlog.log.Link;
 import dev.shardlog.cluster.ClusterState;
-import dev.shardlog.cluster.ChainCommand;
+import dev.shardlog.cluster.LateLinks;
 import dev.shardlog.log.Chain;
 import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
@@ -126,7 +126,7 @@ final class OwnedShard {
         if (log != null) {
             log.observe(state.shard(number).chain());
             Link link = log.proposal();
-            if (link != null && ChainCommand.Extend.refuses(state, link)) {
+            if (link != null && LateLinks.isRefused(state, link)) {
                 log.withdrawCut();
             }
             unparkAll();

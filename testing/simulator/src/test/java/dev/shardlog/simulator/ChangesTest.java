@@ -265,4 +265,33 @@ class ChangesTest {
         assertThat(scene.shard(0).chain().head()).isZero();
         assertThat(scene.verify()).isGreaterThan(1000);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drain objects", "drain brokers", "remove objects"})
+    void aLateLinkPutsNoWriteOnABackendThatWasGivenUpMeanwhile(String how) {
+        String to = how.endsWith(OBJECTS) ? OBJECTS : BROKERS;
+        String from = to.equals(OBJECTS) ? BROKERS : OBJECTS;
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 3, 1, 1, 3, 1), from);
+        Wires.Rule links = scene.holdLinksOf(scene.owner(0));
+        scene.order(to);
+        scene.runMillis(1500);
+        assertThat(links.hits()).isPositive();
+        scene.call(0).await();
+
+        scene.order(from);
+scene.until("the way back", () -> !scene.cluster.state().isDesired(to));
+List<String> servers = scene.cluster.names(to.equals(OBJECTS) ? Role.OBJECT_LOG : Role.BROKER);
+        if (how.startsWith("drain")) {
+            scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(to, from, 1 << 20)));
+            scene.until("the drain's end", () -> scene.cluster.state().backend(to).drain() == null);
+        } else {
+            servers.forEach(name -> dismiss(scene, name));
+        }
+        links.lift();
+        scene.runMillis(500);
+
+        assertThat(scene.cluster.state().isInUse(to)).isFalse();
+        assertThat(scene.call(0).await().position()).isEqualTo(1);
+        assertThat(scene.verify()).isEqualTo(2);
+    }
 }
