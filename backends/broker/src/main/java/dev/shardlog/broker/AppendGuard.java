@@ -74,6 +74,12 @@ final class AppendGuard {
         }
     }
 
+    /** Whether a segment is sealed here and has no recorded end yet, so that a shard's writes wait for whoever reads it. */
+    boolean isBeingTakenOver(SegmentId segment) {
+        State state = segments.get(segment);
+        return state != null && state.sealed && isOpen(segment);
+    }
+
     /** Notes that the other holders of each open segment may have gone on without this broker. */
     void lapsed() {
         for (State state : segments.values()) {

@@ -127,8 +127,10 @@ public final class Broker {
         if (isDead(request.segment())) {
             throw CopyReader.gone(request.segment());
         }
-        return store.read(request.segment(), request.offset(), request.limit(), request.maxBytes())
-                .thenApply(ReadBlocks.Joined::new);
+        CompletableFuture<byte[]> blocks = gate.isBeingTakenOver(request.segment())
+                ? store.readUrgently(request.segment(), request.offset(), request.limit(), request.maxBytes())
+                : store.read(request.segment(), request.offset(), request.limit(), request.maxBytes());
+        return blocks.thenApply(ReadBlocks.Joined::new);
     }
 
     private CompletableFuture<Done> repair(BlockStore store, byte[] joined) {
