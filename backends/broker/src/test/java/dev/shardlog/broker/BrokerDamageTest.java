@@ -1,5 +1,6 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.testkit.KnownBug;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -277,5 +278,20 @@ class BrokerDamageTest {
 
         assertThat(files("A", ".blocks")).doesNotContainAnyElementsOf(before);
         scene.assertHolds("A", writer, 30);
+    }
+
+    @Test
+    @KnownBug(id = "hang-10", failsWith = "A had it, and has lost it to damage")
+    void damageToTheOnlyCopyOfAnUnconfirmedBlockDoesNotHoldATakeover() {
+        TestAppender writer = scene.written(3);
+        scene.appendExceptTo(writer, "BC");
+        scene.runMillis(2500);
+        scene.client("W").kill();
+        assertThat(writer.durable()).isEqualTo(3);
+        scene.damage("A", block(writer, 3));
+        scene.brokers.losePowerAndRestart();
+        scene.runMillis(3000);
+
+        assertThat(scene.world.await(scene.loglet("S", SEGMENT).findTail())).isEqualTo(3);
     }
 }

@@ -1,0 +1,93 @@
+package dev.shardlog.simulator;
+
+import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static dev.shardlog.simulator.SimCluster.OBJECTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.protocol.Ack;
+import dev.shardlog.testkit.KnownBug;
+import dev.shardlog.testkit.Rot;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A shard takes writes whenever some writer could, and on three brokers whenever the cluster is green. */
+final class AvailabilityTest {
+    private static Scene withTwoWriters(int shards, String backend) {
+        Scene scene = new Scene(1, new SimCluster.Shape(shards, 3, 1, 2, 3, 1, 0, Duration.ofDays(1)), backend);
+        scene.runMillis(6000);
+        scene.clients.allShards().forEach(shard -> scene.call(shard).await());
+        return scene;
+    }
+
+    private static void assertEveryShardWrites(Scene scene, String description) {
+        List<CompletableFuture<Ack>> writes = scene.clients.allShards().stream()
+                .map(shard -> scene.call(shard).send())
+                .toList();
+        scene.runMillis(20_000);
+        assertThat(writes).as(description).allMatch(write -> write.isDone() && !write.isCompletedExceptionally());
+    }
+
+    @Test
+    @KnownBug(id = "hang-2", failsWith = "shards leave a writer whose takeover lacks one link")
+    void aTakeoverThatIsStuckOnOneLinkMovesToAnotherWriter() {
+        Scene scene = withTwoWriters(4, BROKERS);
+        scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
+        Partition.of(List.of("writer-2"), List.of("broker-2"), true).impose(scene.cluster);
+        scene.cluster.names().forEach(scene.cluster::reboot);
+
+        assertEveryShardWrites(scene, "shards leave a writer whose takeover lacks one link");
+    }
+
+    @Test
+    @KnownBug(id = "hang-3", failsWith = "shards fall back while their writer is being removed")
+    void aWriterThatIsRemovedKeepsItsShardsUntilTheyHaveLeftADeadBackend() {
+        Scene scene = withTwoWriters(2, OBJECTS);
+        scene.cluster.node("object-log-1").kill();
+        scene.runMillis(1000);
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss(scene.owner(0))));
+
+        assertEveryShardWrites(scene, "shards fall back while their writer is being removed");
+    }
+
+    @Test
+    @KnownBug(id = "hang-13", failsWith = "the owner a second after it froze")
+    void aWriterThatFreezesJustAfterJoiningLosesItsShardsWithinASecond() {
+        Scene scene = withTwoWriters(2, BROKERS);
+        String owner = scene.owner(0);
+        int epoch = scene.shard(0).chain().epoch();
+        scene.cluster.reboot(owner);
+        scene.until("its takeover", () -> scene.open(0).id().epoch() > epoch);
+        assertThat(scene.owner(0)).isEqualTo(owner);
+
+        scene.cluster.node(owner).pause();
+        scene.runMillis(1000);
+        assertThat(scene.owner(0)).as("the owner a second after it froze").isNotEqualTo(owner);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-7", failsWith = "new blocks on the broker that was given up")
+    void aGreenClusterWritesToThreeBrokers() {
+        Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofDays(1)), BROKERS);
+        scene.call(0).await();
+        scene.cluster.node("metadata-1").pause();
+        scene.cluster.node("broker-2").pause();
+        for (int write = 0; write < 25; write++) {
+            scene.call(0).await();
+            scene.runMillis(200);
+        }
+        scene.cluster.node("broker-2").resume();
+        scene.runMillis(3000);
+        scene.cluster.node("metadata-1").resume();
+        scene.runMillis(5000);
+        scene.cluster.awaitGreen();
+
+        long position = scene.call(0).await().position();
+        scene.runMillis(1000);
+        assertThat(Rot.soundBlocks(scene.cluster.node("broker-2").disk()))
+                .as("new blocks on the broker that was given up")
+                .contains(new Rot.Key(scene.open(0).id(), scene.open(0).offsetOf(position), 1));
+    }
+}
