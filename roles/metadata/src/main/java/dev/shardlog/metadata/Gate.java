@@ -61,7 +61,7 @@ final class Gate {
 
     /** Asks a member, gated or running, how far it has come. */
     @WireName("metadata.survey-member")
-    record SurveyMember(Address to, List<Address> members) implements Request<Standing> {}
+    record SurveyMember(Address from, long run, Address to, List<Address> members) implements Request<Standing> {}
 
     /** Asks a member for its image; with {@code barrier}, only as a leader that has just committed one. */
     @WireName("metadata.hand-over")
@@ -70,12 +70,12 @@ final class Gate {
     /**
      * How far a member has come.
      *
+     * @param run see {@link Runs}
      * @param forgetful whether it knows that it lacks something: its disk is empty or damaged
      * @param had where the log of a damaged disk ended, if that is known
      * @param expected how many members its state expects, which stands in for a seat that it has not stored yet
      */
-    record Standing(
-            int term,
+    record Standing(long run, int term,
             Image.Tip tip,
             boolean forgetful,
             Image.@Nullable Tip had,
@@ -85,6 +85,7 @@ final class Gate {
 
     private final Loop loop;
     private final Network network;
+private final Runs runs;
     private final Address self;
     private final List<Address> members;
     private final Release release;
@@ -106,8 +107,9 @@ final class Gate {
     private boolean copying;
     private boolean barrierFailed;
 
-    Gate(Loop loop, Network network, Address self, List<Address> members, StoreFormat.Contents disk, Release release) {
+    Gate(Loop loop, Network network, Runs runs, Address self, List<Address> members, StoreFormat.Contents disk, Release release) {
         this.release = release;
+this.runs = runs;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -122,8 +124,7 @@ final class Gate {
         StoreFormat.Mark whole = disk.whole();
         standings.put(
                 self,
-                new Standing(
-                        Math.max(stored.term(), whole == null ? 0 : whole.term()),
+                new Standing(runs.own(), Math.max(stored.term(), whole == null ? 0 : whole.term()),
                         stored.tip(),
                         forgetful,
                         whole == null ? null : whole.tip(),
@@ -191,11 +192,12 @@ final class Gate {
                 loop.when(
                         network.call(
                                 member,
-                                new SurveyMember(member, members),
+                                new SurveyMember(self, runs.own(), member, members),
                                 loop.timings().dial()),
                         standing -> {
                             asked.remove(member);
                             standings.put(member, standing);
+ runs.met(member, standing.run());
                             if (!standing.forgetful()) {
                                 lost.remove(member); // It has come back, perhaps with the last copy of a command.
                             }

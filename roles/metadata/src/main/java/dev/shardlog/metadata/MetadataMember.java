@@ -64,6 +64,7 @@ public final class MetadataMember {
 
     private final Loop loop;
     private final Network network;
+private final Runs runs;
     private final Disk disk;
     private final Address self;
     private final List<Address> members;
@@ -90,6 +91,7 @@ public final class MetadataMember {
         }
         this.loop = loop;
         this.network = network;
+this.runs = new Runs(loop, network);
         this.disk = disk;
         this.self = self;
         this.members = List.copyOf(members);
@@ -145,7 +147,7 @@ public final class MetadataMember {
 
     private void openGate() {
         try {
-            gate = new Gate(loop, network, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+            gate = new Gate(loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -164,7 +166,7 @@ public final class MetadataMember {
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
             Consensus consensus = new Consensus(
-                    scope, network, new Image.Seat(members, self), store, feed, transfers, tuning, this::startAgain);
+                    scope, network, runs, new Image.Seat(members, self), store, feed, transfers, tuning, this::startAgain);
             List<Address> others =
                     members.stream().filter(member -> !member.equals(self)).toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
@@ -216,12 +218,12 @@ public final class MetadataMember {
             if (!Set.copyOf(survey.members()).equals(Set.copyOf(members))) {
                 throw Failure.invalid("it lists other members: " + members);
             }
-            if (gate != null) {
-                return completedFuture(gate.standing());
+            runs.met(survey.from(), survey.run());
+ if (gate != null) { return completedFuture(gate.standing());
             }
             MemberStore store = running().store();
             return completedFuture(
-                    new Standing(store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
+                    new Standing(runs.own(), store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
         });
         network.serve(
                 HandOver.class,

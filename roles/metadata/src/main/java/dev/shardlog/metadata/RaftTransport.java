@@ -37,13 +37,14 @@ final class RaftTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RaftTransport.class);
 
     @WireName("metadata.raft-call")
-    record RaftCall(Address from, Address to, PeerMessage message) implements Request<RaftAnswer> {}
+    record RaftCall(Address from, long run, Address to, PeerMessage message) implements Request<RaftAnswer> {}
 
     /** {@code flushNs} is how long the sender's disk usually takes. */
     record RaftAnswer(@Nullable PeerMessage reply, long flushNs) {}
 
     private final Loop loop;
     private final Network network;
+private final Runs runs;
     private final Address self;
     private final List<Address> members;
     private final RaftCodec codec;
@@ -59,8 +60,7 @@ final class RaftTransport implements Transport {
 
     RaftTransport(
             Loop loop,
-            Network network,
-            Address self,
+            Network network, Runs runs, Address self,
             List<Address> members,
             RaftCodec codec,
             Transfers transfers,
@@ -73,6 +73,7 @@ final class RaftTransport implements Transport {
         this.members = members;
         this.loop = loop;
         this.network = network;
+this.runs = runs;
         this.self = self;
         this.codec = codec;
         this.quietUntilNs = loop.nowNs();
@@ -87,7 +88,8 @@ final class RaftTransport implements Transport {
             if (!members.contains(call.from())) {
                 throw Failure.invalid(call.from() + " is not among the members " + members);
             }
-            return call.message() instanceof OfferSnapshot offer && offer.first() != null
+            runs.require(call.from(), call.run());
+return call.message() instanceof OfferSnapshot offer && offer.first() != null
                     ? fetch(call.from(), offer.first()).thenApply(ledger -> deliver(call, ledger))
                     : completedFuture(deliver(call, null));
         });
@@ -164,7 +166,7 @@ final class RaftTransport implements Transport {
             receivingSnapshot.add(to);
         }
         loop.when(
-                network.call(to, new RaftCall(self, to, message), loop.timings().memberCall())
+                network.call(to, new RaftCall(self, runs.own(), to, message), loop.timings().memberCall())
                         .whenComplete((answer, error) -> {
                             if (bulky) {
                                 // A follower that refuses is still busy with an earlier offer, and each one holds a

@@ -182,10 +182,8 @@ final class GateTest {
         SimNode probe = rig.world.start("probe");
         int wiped = rig.follower(1);
         Address candidate = rig.addresses.get(rig.follower(2));
-        int term = rig.world
-                .await(probe.network()
-                        .call(candidate, new Gate.SurveyMember(candidate, rig.addresses), Duration.ofSeconds(1)))
-                .term();
+        Gate.Standing standing = rig.survey(probe, candidate);
+int term = standing.term();
         rig.world
                 .wires()
                 .drop(message -> message.request() instanceof RaftCall
@@ -199,8 +197,7 @@ final class GateTest {
                 .await(probe.network()
                         .call(
                                 rig.addresses.get(wiped),
-                                new RaftCall(
-                                        candidate,
+                                new RaftCall(candidate, standing.run(),
                                         rig.addresses.get(wiped),
                                         new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
                                 Duration.ofSeconds(1)))
@@ -388,5 +385,26 @@ final class GateTest {
 
         node.disk().flipBit(SeenVersion.FILE, 5);
         assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
+    }
+
+    @Test
+    void aLeaderWhoseAddressHasPassedToAnotherProcessCommitsNothing() {
+        Rig rig = Rig.running(20, 3);
+        rig.write(rig.client(), 0, 5);
+        int old = rig.leader();
+        SimNode heir = rig.world.start("heir");
+        rig.world.wires().redirect("m" + old, "heir");
+        rig.world.wires().drop(message -> message.from().equals("heir") && message.request() instanceof RaftCall);
+        MetadataMember successor = new MetadataMember(
+                heir, heir.network(), heir.disk(), rig.addresses.get(old), rig.addresses, Rig.SMALL);
+        rig.runMillis(50);
+        assertThat(successor.condition().waitingFor()).as("past its gate").startsWith("a leader");
+
+        // A node that is still connected to the old process.
+        rig.world.wires().redirect("connected", "m" + old);
+        SimNode node = rig.world.start("node");
+        MetadataClient stale = new MetadataClient(node, node.network(), List.of(World.addressOf("connected")));
+        assertThatThrownBy(() -> rig.write(stale, 5, 6)).hasMessageContaining("did not answer");
+        assertThat(rig.world.await(rig.client().sync()).fences()).hasSize(5);
     }
 }

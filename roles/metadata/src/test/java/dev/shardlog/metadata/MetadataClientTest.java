@@ -236,19 +236,15 @@ final class MetadataClientTest {
         int follower = rig.follower(1);
         rig.nodes[follower].onFatal(fatal::add);
         rig.runMillis(500); // The follower catches up.
-        Image.Tip tip = rig.world
-                .await(node.network()
-                        .call(
-                                rig.addresses.get(follower),
-                                new Gate.SurveyMember(rig.addresses.get(follower), rig.addresses),
-                                Duration.ofSeconds(1)))
+        Image.Tip tip = rig.survey(node, rig.addresses.get(follower))
                 .tip();
+ long leadersRun = rig.survey(node, rig.addresses.get(rig.leader())).run();
         PeerMessage gap = new PeerMessage.AppendEntries(
                 tip.term(), tip, List.of(new Image.Entry(9, tip.term(), Decision.NOTHING)), 0, 0, 0);
         node.detach(node.network()
                 .call(
                         rig.addresses.get(follower),
-                        new RaftCall(rig.addresses.get(rig.leader()), rig.addresses.get(follower), gap),
+                        new RaftCall(rig.addresses.get(rig.leader()), leadersRun, rig.addresses.get(follower), gap),
                         Duration.ofSeconds(1)));
         rig.runMillis(10);
         assertThat(fatal).singleElement().isInstanceOf(IllegalArgumentException.class);
