@@ -1,6 +1,5 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.testkit.KnownBug;
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.shardlog.broker.store.Ranges;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Disk;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.shardlog.broker;
 
-import static dev.shardlog.broker.store.StorageTuning.SMALL;
 import static dev.shardlog.broker.Scene.SEGMENT;
+import static dev.shardlog.broker.store.StorageTuning.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.broker.store.StorageTuning;
@@ -20,10 +20,18 @@ class HousekeepingTest {
 
     /** A scrubber that takes hours for a round, as on a large disk. */
     private static final StorageTuning UNSCRUBBED = new StorageTuning(
-            SMALL.fileBytes(), SMALL.ioBytes(), SMALL.queueBytes(), SMALL.reserveBytes(), SMALL.commitGap(), SMALL.settle(),
-            SMALL.regroupAfter(), 1, SMALL.deleteBytesPerSecond());
+            SMALL.fileBytes(),
+            SMALL.ioBytes(),
+            SMALL.queueBytes(),
+            SMALL.reserveBytes(),
+            SMALL.commitGap(),
+            SMALL.settle(),
+            SMALL.regroupAfter(),
+            1,
+            SMALL.deleteBytesPerSecond());
 
-    private final Scene scene = new Scene(1, 3, new BrokerTuning(UNSCRUBBED, BrokerTuning.SMALL.refillBytesPerSecond()));
+    private final Scene scene =
+            new Scene(1, 3, new BrokerTuning(UNSCRUBBED, BrokerTuning.SMALL.refillBytesPerSecond()));
     private final SimDisk disk = scene.brokers.disk("A");
 
     private void loseTheOthers() {
@@ -31,7 +39,9 @@ class HousekeepingTest {
     }
 
     private List<String> files(String suffix) {
-        return disk.filesWithData().stream().filter(name -> name.endsWith(suffix)).toList();
+        return disk.filesWithData().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
     }
 
     private String fileOf(TestAppender writer) {
@@ -52,7 +62,7 @@ class HousekeepingTest {
         String spare = makeSpare();
         TestAppender later = scene.open(new SegmentId(2, 1, 0));
         loseTheOthers();
-        
+
         disk.setCapacity(journalWantsFiles ? Long.MAX_VALUE : 0);
         scene.runMillis(600);
         scene.registry.trim(DOOMED);
@@ -66,9 +76,10 @@ class HousekeepingTest {
         scene.assertHolds("A", kept, 1);
     }
 
-    @Test void theOpenFileKeepsWhatIsWrittenToItUnderASparesName() {
+    @Test
+    void theOpenFileKeepsWhatIsWrittenToItUnderASparesName() {
         // The scrubber begins with this block, and then rests.
-TestAppender first = scene.written(new SegmentId(2, 1, 0), 1, 40);
+        TestAppender first = scene.written(new SegmentId(2, 1, 0), 1, 40);
         scene.runMillis(2000);
         String spare = makeSpare();
         TestAppender kept = scene.written(1);
@@ -77,7 +88,7 @@ TestAppender first = scene.written(new SegmentId(2, 1, 0), 1, 40);
         scene.registry.trim(DOOMED);
         disk.swapFiles(fileOf(kept), spare);
         for (int block = 1; block < 12; block++) {
-scene.runMillis(block < 2 ? 800 : 100);
+            scene.runMillis(block < 2 ? 800 : 100);
             scene.appendExceptTo(kept, "");
         }
         loseTheOthers();

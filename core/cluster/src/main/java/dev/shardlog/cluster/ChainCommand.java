@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.log.Chain;
 import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
@@ -18,7 +17,8 @@ public sealed interface ChainCommand extends Command {
     record Extend(List<Link> links, List<SegmentId> checkpointed) implements ChainCommand {
         @Override
         public void applyTo(Draft draft) {
-            links.forEach(link -> draft.changeShard(link.next().id().shard(), shard -> LateLinks.link(draft, shard, link)));
+            links.forEach(
+                    link -> draft.changeShard(link.next().id().shard(), shard -> LateLinks.link(draft, shard, link)));
             checkpointed.forEach(id -> draft.changeChain(id.shard(), chain -> chain.checkpointed(id)));
         }
     }

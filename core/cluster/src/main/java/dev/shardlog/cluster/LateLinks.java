@@ -25,8 +25,9 @@ public final class LateLinks {
         return spec == null
                 || !spec.excluded()
                 || shard.desired().equals(backend)
-|| shard.target().equals(backend)
-                || shard.chain().unended().stream().anyMatch(segment -> segment.backend().equals(backend));
+                || shard.target().equals(backend)
+                || shard.chain().unended().stream()
+                        .anyMatch(segment -> segment.backend().equals(backend));
     }
 
     /** Whether the place of a segment that is to be announced or linked is still fit to hold writes. */

@@ -1,7 +1,7 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -48,7 +48,7 @@ public final class Membership implements Presence {
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
-metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
+        metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
@@ -138,7 +138,7 @@ metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
     private void beat() {
         Condition said = metadata.withProblems(condition);
         answeredNs.keySet().retainAll(metadata.members());
-        
+
         for (Address member : listed ? metadata.members() : List.<Address>of()) {
             long sinceAnswerNs = loop.awakeNs() - answeredNs.computeIfAbsent(member, unasked -> loop.awakeNs());
             long ageNs = Math.max(
@@ -149,7 +149,6 @@ metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {
                             answeredNs.put(member, loop.awakeNs());
-                            
                         }
                     });
         }

@@ -1,7 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,9 +13,11 @@ import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
+import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.RelayCommands;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
@@ -68,7 +68,7 @@ public final class MetadataClient implements Metadata {
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
     private String name = "";
-private Supplier<@Nullable Testimony> testimony = () -> null;
+    private Supplier<@Nullable Testimony> testimony = () -> null;
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
@@ -220,7 +220,8 @@ private Supplier<@Nullable Testimony> testimony = () -> null;
         return askAll(new ProbeMember(member), timings.metadataCall().dividedBy(2), sound -> sound, false)
                 .thenCompose(found -> {
                     if (found.containsValue(true)) {
-                        throw Failure.conflict("the metadata member at " + member + " is up; only a node that is down can be declared lost");
+                        throw Failure.conflict("the metadata member at " + member
+                                + " is up; only a node that is down can be declared lost");
                     }
                     return askAll(new DeclareMemberLost(member), done -> true, false);
                 })
@@ -286,11 +287,12 @@ private Supplier<@Nullable Testimony> testimony = () -> null;
         return askAll(request, timings.metadataCall().dividedBy(4), read, ifSilent);
     }
 
-    private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Duration timeout, Function<R, T> read, T ifSilent) {
+    private <R, T> CompletableFuture<Map<Address, T>> askAll(
+            Request<R> request, Duration timeout, Function<R, T> read, T ifSilent) {
         List<Address> asked = members;
         List<CompletableFuture<T>> answers = asked.stream()
-                .map(member -> network.call(
-                                member, request, timeout).handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
+                .map(member -> network.call(member, request, timeout)
+                        .handle((answer, error) -> error == null ? read.apply(answer) : ifSilent))
                 .toList();
         return Futures.all(answers).thenApply(all -> {
             Map<Address, T> byMember = new LinkedHashMap<>();
@@ -331,7 +333,8 @@ private Supplier<@Nullable Testimony> testimony = () -> null;
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    seeker.poll(new FollowCommands(state().version(), testimony.get())).thenCompose(this::absorb),
+                    seeker.poll(new FollowCommands(state().version(), testimony.get()))
+                            .thenCompose(this::absorb),
                     now -> follow(),
                     failure -> loop.schedule(timings.metadataHedge(), this::follow));
             return;

@@ -88,7 +88,8 @@ final class Roster {
      * keeps in mind that its disk began empty only for the segments that a chain named when it joined.
      */
     static boolean wroteToFormerBroker(Draft draft, Placement placement) {
-        return !draft.replaysOldLog() && placement.holders().stream().anyMatch(holder -> {
+        return !draft.replaysOldLog()
+                && placement.holders().stream().anyMatch(holder -> {
                     Member member = draft.before.members().get(holder.name());
                     return holder.incarnation() != 0
                             && member != null

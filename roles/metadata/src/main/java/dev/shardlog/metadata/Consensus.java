@@ -66,7 +66,9 @@ final class Consensus {
     /** {@code differs} runs if a patch shows that this member's state is not the leader's. */
     Consensus(
             Loop loop,
-            Network network, Runs runs, Image.Seat seat,
+            Network network,
+            Runs runs,
+            Image.Seat seat,
             MemberStore store,
             Feed feed,
             Transfers transfers,
@@ -81,8 +83,8 @@ final class Consensus {
         this.successors = new Successors(loop, store.flushTimes());
         this.forwarder = new Forwarder(loop, network);
         this.loop = loop;
-        this.transport =
-                new RaftTransport(loop, network, runs, self, seat.members(), codec, transfers, successors, tuning.release());
+        this.transport = new RaftTransport(
+                loop, network, runs, self, seat.members(), codec, transfers, successors, tuning.release());
         this.machine = new Machine(loop, feed, store.tip().index(), differs);
         RaftNode built = RaftNode.newBuilder()
                 .setGroupId(RaftCodec.GROUP)

@@ -1,15 +1,14 @@
 package dev.shardlog.metadata;
 
-import java.util.stream.Collectors;
-import dev.shardlog.metadata.Witnesses.Need;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.ClusterState;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Release;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Transfers;
 import dev.shardlog.cluster.Transfers.Piece;
+import dev.shardlog.metadata.Witnesses.Need;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.GrowingTimeout;
 import dev.shardlog.runtime.Loop;
@@ -26,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +75,9 @@ final class Gate {
      * @param had where the log of a damaged disk ended, if that is known
      * @param expected how many members its state expects, which stands in for a seat that it has not stored yet
      */
-    record Standing(long run, int term,
+    record Standing(
+            long run,
+            int term,
             Image.Tip tip,
             boolean forgetful,
             Image.@Nullable Tip had,
@@ -85,7 +87,7 @@ final class Gate {
 
     private final Loop loop;
     private final Network network;
-private final Runs runs;
+    private final Runs runs;
     private final Address self;
     private final List<Address> members;
     private final Release release;
@@ -107,9 +109,16 @@ private final Runs runs;
     private boolean copying;
     private boolean barrierFailed;
 
-    Gate(Loop loop, Network network, Runs runs, Address self, List<Address> members, StoreFormat.Contents disk, Release release) {
+    Gate(
+            Loop loop,
+            Network network,
+            Runs runs,
+            Address self,
+            List<Address> members,
+            StoreFormat.Contents disk,
+            Release release) {
         this.release = release;
-this.runs = runs;
+        this.runs = runs;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -124,7 +133,9 @@ this.runs = runs;
         StoreFormat.Mark whole = disk.whole();
         standings.put(
                 self,
-                new Standing(runs.own(), Math.max(stored.term(), whole == null ? 0 : whole.term()),
+                new Standing(
+                        runs.own(),
+                        Math.max(stored.term(), whole == null ? 0 : whole.term()),
                         stored.tip(),
                         forgetful,
                         whole == null ? null : whole.tip(),
@@ -197,7 +208,7 @@ this.runs = runs;
                         standing -> {
                             asked.remove(member);
                             standings.put(member, standing);
- runs.met(member, standing.run());
+                            runs.met(member, standing.run());
                             if (!standing.forgetful()) {
                                 lost.remove(member); // It has come back, perhaps with the last copy of a command.
                             }

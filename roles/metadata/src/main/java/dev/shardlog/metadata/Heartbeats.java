@@ -119,7 +119,8 @@ final class Heartbeats {
         for (String name : question.names()) {
             Watch watch = watches.get(name);
             if (watch != null && watch.condition != null) {
-                heard.add(new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, 0));
+                heard.add(
+                        new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, 0));
             }
         }
         return heard;

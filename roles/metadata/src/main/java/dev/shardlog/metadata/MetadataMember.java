@@ -1,8 +1,5 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.AskSound;
-import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -11,6 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.DifferenceReport;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.MetadataProtocol.AskSound;
 import dev.shardlog.cluster.MetadataProtocol.AskWaitingFor;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.MetadataProtocol.DeclareMemberLost;
@@ -21,7 +19,9 @@ import dev.shardlog.cluster.MetadataProtocol.ListConditions;
 import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
+import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.StatePieces;
 import dev.shardlog.cluster.Transfers;
@@ -64,7 +64,7 @@ public final class MetadataMember {
 
     private final Loop loop;
     private final Network network;
-private final Runs runs;
+    private final Runs runs;
     private final Disk disk;
     private final Address self;
     private final List<Address> members;
@@ -91,7 +91,7 @@ private final Runs runs;
         }
         this.loop = loop;
         this.network = network;
-this.runs = new Runs(loop, network);
+        this.runs = new Runs(loop, network);
         this.disk = disk;
         this.self = self;
         this.members = List.copyOf(members);
@@ -147,7 +147,8 @@ this.runs = new Runs(loop, network);
 
     private void openGate() {
         try {
-            gate = new Gate(loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+            gate = new Gate(
+                    loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -166,7 +167,15 @@ this.runs = new Runs(loop, network);
             ScopedLoop scope = new ScopedLoop(loop);
             MemberStore store = new MemberStore(scope, disk, diskWorker, image, tuning);
             Consensus consensus = new Consensus(
-                    scope, network, runs, new Image.Seat(members, self), store, feed, transfers, tuning, this::startAgain);
+                    scope,
+                    network,
+                    runs,
+                    new Image.Seat(members, self),
+                    store,
+                    feed,
+                    transfers,
+                    tuning,
+                    this::startAgain);
             List<Address> others =
                     members.stream().filter(member -> !member.equals(self)).toList();
             Heartbeats heartbeats = new Heartbeats(scope, network, feed, others);
@@ -219,11 +228,12 @@ this.runs = new Runs(loop, network);
                 throw Failure.invalid("it lists other members: " + members);
             }
             runs.met(survey.from(), survey.run());
- if (gate != null) { return completedFuture(gate.standing());
+            if (gate != null) {
+                return completedFuture(gate.standing());
             }
             MemberStore store = running().store();
-            return completedFuture(
-                    new Standing(runs.own(), store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
+            return completedFuture(new Standing(
+                    runs.own(), store.term(), store.tip(), false, null, leads(), new Image.Seat(members, self), 0));
         });
         network.serve(
                 HandOver.class,
@@ -266,13 +276,16 @@ this.runs = new Runs(loop, network);
             return completedFuture(isSound());
         }
         return members.contains(member) || (gate != null && gate.knows(member))
-                ? network.call(member, new AskSound(), loop.timings().metadataCall().dividedBy(4))
+                ? network.call(
+                                member,
+                                new AskSound(),
+                                loop.timings().metadataCall().dividedBy(4))
                         .exceptionally(silence -> false)
                 : completedFuture(false);
     }
 
     private void serveNodes() {
-        
+
         serveAsLeader(
                 CommitCommand.class,
                 (parts, request) -> parts.consensus()
@@ -296,12 +309,12 @@ this.runs = new Runs(loop, network);
                         parts.fitness().annotate(parts.detector().conditions())));
         network.serve(NodeHeartbeat.class, beat -> {
             hear(new Testimony(beat.name(), beat.seen()));
-running().detector().heard(beat);
+            running().detector().heard(beat);
             return completedFuture(new Delta(feed.state().version(), List.of(), knownLeader()));
         });
         network.serve(FollowCommands.class, request -> {
             hear(request.testimony());
-var _ = knownLeader();
+            var _ = knownLeader();
             return feed.poll(request.since());
         });
         network.serve(FetchState.class, request -> {

@@ -44,7 +44,7 @@ final class RaftTransport implements Transport {
 
     private final Loop loop;
     private final Network network;
-private final Runs runs;
+    private final Runs runs;
     private final Address self;
     private final List<Address> members;
     private final RaftCodec codec;
@@ -60,7 +60,9 @@ private final Runs runs;
 
     RaftTransport(
             Loop loop,
-            Network network, Runs runs, Address self,
+            Network network,
+            Runs runs,
+            Address self,
             List<Address> members,
             RaftCodec codec,
             Transfers transfers,
@@ -73,7 +75,7 @@ private final Runs runs;
         this.members = members;
         this.loop = loop;
         this.network = network;
-this.runs = runs;
+        this.runs = runs;
         this.self = self;
         this.codec = codec;
         this.quietUntilNs = loop.nowNs();
@@ -89,7 +91,7 @@ this.runs = runs;
                 throw Failure.invalid(call.from() + " is not among the members " + members);
             }
             runs.require(call.from(), call.run());
-return call.message() instanceof OfferSnapshot offer && offer.first() != null
+            return call.message() instanceof OfferSnapshot offer && offer.first() != null
                     ? fetch(call.from(), offer.first()).thenApply(ledger -> deliver(call, ledger))
                     : completedFuture(deliver(call, null));
         });
@@ -166,7 +168,10 @@ return call.message() instanceof OfferSnapshot offer && offer.first() != null
             receivingSnapshot.add(to);
         }
         loop.when(
-                network.call(to, new RaftCall(self, runs.own(), to, message), loop.timings().memberCall())
+                network.call(
+                                to,
+                                new RaftCall(self, runs.own(), to, message),
+                                loop.timings().memberCall())
                         .whenComplete((answer, error) -> {
                             if (bulky) {
                                 // A follower that refuses is still busy with an earlier offer, and each one holds a

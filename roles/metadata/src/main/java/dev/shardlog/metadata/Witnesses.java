@@ -70,12 +70,15 @@ final class Witnesses {
         }
         List<Member> silent =
                 nodes.stream().filter(node -> !heard.contains(node.name())).toList();
-        List<String> running = silent.stream().filter(Member::up).map(Member::name).toList();
+        List<String> running =
+                silent.stream().filter(Member::up).map(Member::name).toList();
         if (need == Need.EVERY_RUNNING_NODE && !running.isEmpty()) {
             return some(running);
         }
         int lacking = silent.size() - nodes.size() / 2;
-        return lacking > 0 ? lacking + " of " + some(silent.stream().map(Member::name).toList()) : null;
+        return lacking > 0
+                ? lacking + " of " + some(silent.stream().map(Member::name).toList())
+                : null;
     }
 
     private static String some(List<String> names) {

@@ -1,6 +1,5 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SeenVersion;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.metadata.RaftTransport.RaftCall;
 import dev.shardlog.runtime.Address;
@@ -183,7 +183,7 @@ final class GateTest {
         int wiped = rig.follower(1);
         Address candidate = rig.addresses.get(rig.follower(2));
         Gate.Standing standing = rig.survey(probe, candidate);
-int term = standing.term();
+        int term = standing.term();
         rig.world
                 .wires()
                 .drop(message -> message.request() instanceof RaftCall
@@ -197,7 +197,9 @@ int term = standing.term();
                 .await(probe.network()
                         .call(
                                 rig.addresses.get(wiped),
-                                new RaftCall(candidate, standing.run(),
+                                new RaftCall(
+                                        candidate,
+                                        standing.run(),
                                         rig.addresses.get(wiped),
                                         new PeerMessage.AskVote(in, new Image.Tip(term, 1000), true)),
                                 Duration.ofSeconds(1)))
@@ -343,7 +345,9 @@ int term = standing.term();
         rig.nodes[2].kill();
         rig.start(0, rig.emptyDisk());
         String cutOff = askerReachesIt ? "m0" : "asker";
-        rig.world.wires().drop(message -> message.from().equals(cutOff) && message.to().equals("m1"));
+        rig.world
+                .wires()
+                .drop(message -> message.from().equals(cutOff) && message.to().equals("m1"));
         assertWaits(rig, 0, "m2");
 
         assertThatThrownBy(() -> rig.world.await(rig.client(asker).declareLost(rig.addresses.get(1))))
@@ -359,7 +363,8 @@ int term = standing.term();
         writeAheadOfOneFollower(rig, wiped, behind);
         rig.nodes[behind].kill();
         rig.start(wiped, rig.emptyDisk());
-        assertThat(rig.world.await(rig.client().declareLost(rig.addresses.get(leader)))).hasSize(1);
+        assertThat(rig.world.await(rig.client().declareLost(rig.addresses.get(leader))))
+                .hasSize(1);
 
         rig.restart(leader);
         rig.runMillis(2000);
@@ -381,7 +386,8 @@ int term = standing.term();
         rig.runMillis(100);
         node.kill();
         node.disk().losePower();
-        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(client.state().version());
+        assertThat(SeenVersion.keep(node, client, node.disk()))
+                .isEqualTo(client.state().version());
 
         node.disk().flipBit(SeenVersion.FILE, 5);
         assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
@@ -395,8 +401,8 @@ int term = standing.term();
         SimNode heir = rig.world.start("heir");
         rig.world.wires().redirect("m" + old, "heir");
         rig.world.wires().drop(message -> message.from().equals("heir") && message.request() instanceof RaftCall);
-        MetadataMember successor = new MetadataMember(
-                heir, heir.network(), heir.disk(), rig.addresses.get(old), rig.addresses, Rig.SMALL);
+        MetadataMember successor =
+                new MetadataMember(heir, heir.network(), heir.disk(), rig.addresses.get(old), rig.addresses, Rig.SMALL);
         rig.runMillis(50);
         assertThat(successor.condition().waitingFor()).as("past its gate").startsWith("a leader");
 

@@ -77,8 +77,8 @@ final class LargeStateTest {
         SimNode node = rig.world.start("m0");
         MetadataMember member =
                 new MetadataMember(node, node.network(), disk, node.address(), rig.addresses, MetadataTuning.DEFAULT);
-rig.testifyAs("w1");
-MetadataClient client = rig.client();
+        rig.testifyAs("w1");
+        MetadataClient client = rig.client();
         rig.world.runUntil(
                 Duration.ofSeconds(45),
                 "a starting node to have the state",
@@ -99,7 +99,7 @@ MetadataClient client = rig.client();
         MetadataMember.create(
                 disk, new Command.Create(new Settings("c", SHARDS, 20, 0, indexers), Rig.CREATE.backends(), "brokers"));
         rig.start(0, disk);
-rig.testifyAs(longName(0));
+        rig.testifyAs(longName(0));
         rig.settle();
         MetadataClient client = rig.client();
         ClusterState state = rig.world.await(client.commit(new MemberCommand.Join(
@@ -149,7 +149,8 @@ rig.testifyAs(longName(0));
             rig.world.await(source.ask(request)
                     .thenCompose(first -> Transfers.fetch(source, first, piece -> sizes.add(piece.length))));
         }
-        sizes.add(Wire.encode(rig.world.await(probe.network().call(leader, new FollowCommands(0, null), limit))).length);
+        sizes.add(Wire.encode(rig.world.await(probe.network().call(leader, new FollowCommands(0, null), limit)))
+                .length);
         assertThat(sizes).hasSizeGreaterThan(50).allMatch(size -> size < 2 * Transfers.PIECE_BYTES);
         assertThat(rig.world.await(rig.client().sync())).isEqualTo(client.state());
     }

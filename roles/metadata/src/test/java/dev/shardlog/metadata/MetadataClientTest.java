@@ -236,9 +236,8 @@ final class MetadataClientTest {
         int follower = rig.follower(1);
         rig.nodes[follower].onFatal(fatal::add);
         rig.runMillis(500); // The follower catches up.
-        Image.Tip tip = rig.survey(node, rig.addresses.get(follower))
-                .tip();
- long leadersRun = rig.survey(node, rig.addresses.get(rig.leader())).run();
+        Image.Tip tip = rig.survey(node, rig.addresses.get(follower)).tip();
+        long leadersRun = rig.survey(node, rig.addresses.get(rig.leader())).run();
         PeerMessage gap = new PeerMessage.AppendEntries(
                 tip.term(), tip, List.of(new Image.Entry(9, tip.term(), Decision.NOTHING)), 0, 0, 0);
         node.detach(node.network()

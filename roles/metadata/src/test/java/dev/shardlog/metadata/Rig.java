@@ -1,11 +1,11 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.runtime.Address;
@@ -134,14 +134,21 @@ final class Rig {
         SimNode node = world.start("witnesses");
         node.every(Duration.ofMillis(100), () -> {
             for (String name : names) {
-                node.after(node.network().call(addresses.getFirst(), new FollowCommands(Long.MAX_VALUE, new Testimony(name, 0)), Duration.ofSeconds(1)), () -> {});
+                node.after(
+                        node.network()
+                                .call(
+                                        addresses.getFirst(),
+                                        new FollowCommands(Long.MAX_VALUE, new Testimony(name, 0)),
+                                        Duration.ofSeconds(1)),
+                        () -> {});
             }
         });
     }
 
     /** Asks a member as its own gate would. */
     Gate.Standing survey(SimNode probe, Address member) {
-        return world.await(probe.network().call(member, new Gate.SurveyMember(member, 0, member, addresses), Duration.ofSeconds(1)));
+        return world.await(probe.network()
+                .call(member, new Gate.SurveyMember(member, 0, member, addresses), Duration.ofSeconds(1)));
     }
 
     /** Commits the fences {@code from} to {@code to} exclusive, which serve as writes that are easy to count. */

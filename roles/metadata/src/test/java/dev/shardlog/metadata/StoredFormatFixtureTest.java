@@ -95,8 +95,8 @@ final class StoredFormatFixtureTest {
             disk.replace(MemberStore.FILE, fixture.readAllBytes());
         }
         rig.start(0, disk);
-rig.testifyAs("b1", "w1");
-rig.settle();
+        rig.testifyAs("b1", "w1");
+        rig.settle();
         ClusterState state = rig.world.await(rig.client().sync());
 
         assertThat(state.version()).isEqualTo(1 + HISTORY.size() + (kind.equals("snapshot") ? PADDING : 0));

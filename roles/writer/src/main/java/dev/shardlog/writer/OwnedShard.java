@@ -1,9 +1,8 @@
 package dev.shardlog.writer;
 
-import dev.shardlog.log.Link;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.LateLinks;
-import dev.shardlog.log.Chain;
+import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Append.Verdict;

@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -11,6 +10,7 @@ import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SeenVersion;
 import dev.shardlog.cluster.Settings;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.gateway.Gateway;
@@ -184,7 +184,9 @@ public final class SimCluster {
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
         Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
         long seen = seenVersions.getOrDefault(name, 0L);
-        process.metadata().onChange(() -> seenVersions.merge(name, process.metadata().state().version(), Math::max));
+        process.metadata()
+                .onChange(() ->
+                        seenVersions.merge(name, process.metadata().state().version(), Math::max));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self, seen)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));

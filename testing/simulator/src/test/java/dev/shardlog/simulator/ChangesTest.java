@@ -279,11 +279,12 @@ class ChangesTest {
         scene.call(0).await();
 
         scene.order(from);
-scene.until("the way back", () -> !scene.cluster.state().isDesired(to));
-List<String> servers = scene.cluster.names(to.equals(OBJECTS) ? Role.OBJECT_LOG : Role.BROKER);
+        scene.until("the way back", () -> !scene.cluster.state().isDesired(to));
+        List<String> servers = scene.cluster.names(to.equals(OBJECTS) ? Role.OBJECT_LOG : Role.BROKER);
         if (how.startsWith("drain")) {
             scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(to, from, 1 << 20)));
-            scene.until("the drain's end", () -> scene.cluster.state().backend(to).drain() == null);
+            scene.until(
+                    "the drain's end", () -> scene.cluster.state().backend(to).drain() == null);
         } else {
             servers.forEach(name -> dismiss(scene, name));
         }

@@ -68,7 +68,9 @@ final class OldMetadataTest {
         scene.cluster.node("metadata-2").kill();
         scene.runMillis(3000);
         moveOn(scene);
-        scene.cluster.names(Role.METADATA).forEach(name -> scene.cluster.node(name).kill());
+        scene.cluster
+                .names(Role.METADATA)
+                .forEach(name -> scene.cluster.node(name).kill());
         scene.cluster.start("metadata-3", new SimDisk(scene.world.random()));
 
         scene.cluster.relistMembers(List.of("metadata-4", "metadata-5"), 0);

@@ -35,7 +35,7 @@ public final class DataFolder implements AutoCloseable {
     private final FolderLabel label;
 
     private DataFolder(Path folder, Disk top, FileChannel lock, FolderLabel label) {
-this.top = top;
+        this.top = top;
         this.folder = folder;
         this.lock = lock;
         this.label = label;

@@ -1,6 +1,5 @@
 package dev.shardlog.node;
 
-import dev.shardlog.cluster.SeenVersion;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -9,6 +8,7 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SeenVersion;
 import dev.shardlog.gateway.TokenBook;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.SocketNetwork;
@@ -99,7 +99,11 @@ public final class Host {
                     0,
                     Liveness.UP);
             presence = ProcessFigures.addTo(
-                    new Membership(loop, metadata(), self, SeenVersion.keep(loop, metadata(), node.data().top())),
+                    new Membership(
+                            loop,
+                            metadata(),
+                            self,
+                            SeenVersion.keep(loop, metadata(), node.data().top())),
                     loop,
                     metadata(),
                     node.credentials().tls(),

@@ -59,7 +59,7 @@ final class DataFile {
 
     DataFile(long id, long bornNs) {
         this.id = id;
-this.idInHeader = id;
+        this.idInHeader = id;
         this.bornNs = bornNs;
         this.shrunkNs = bornNs;
     }

@@ -1,7 +1,5 @@
 package dev.shardlog.broker.store;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.loglet.SegmentId;
@@ -9,10 +7,12 @@ import dev.shardlog.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -150,7 +150,7 @@ final class ExtentIndex {
     void keep(DataFile file, FileScan scan) {
         file.state = DataFile.State.SALVAGED;
         file.idInHeader = scan.idInHeader();
-file.hasUnreadable = scan.metUnreadable();
+        file.hasUnreadable = scan.metUnreadable();
         file.scannedNs = loop.nowNs();
     }
 

@@ -232,7 +232,8 @@ final class Journal {
             }
         });
         loop.when(
- closed.whenComplete((sizeBytes, diskFull) -> catalog.beingWritten().remove(file.id)),
+                closed.whenComplete(
+                        (sizeBytes, diskFull) -> catalog.beingWritten().remove(file.id)),
                 sizeBytes -> {
                     index.releaseRuns();
                     space.grow(file, sizeBytes);

@@ -1,6 +1,5 @@
 package dev.shardlog.broker.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites closed files with the living blocks in segment order. That frees the space of dead segments
@@ -118,7 +118,7 @@ final class Regrouper {
             source.pins++;
             source.rewriting = true;
         });
-        
+
         Copy copy = new Copy(
                 loop.random().nextLong(),
                 sources.stream()
@@ -131,7 +131,7 @@ final class Regrouper {
                 inSteps(new Preload(sources.size() > 1 ? sources : List.of())::step)
                         .thenCompose(loaded -> inSteps(copy::step))
                         .thenCompose(copied -> worker.run(copy::close))
-.thenCompose(closed -> inSteps(copy::readBack))
+                        .thenCompose(closed -> inSteps(copy::readBack))
                         .thenCompose(checked -> worker.run(copy::finish)),
                 sizeBytes -> {
                     space.grow(catalog.add(copy.index(), 0), sizeBytes);
@@ -149,13 +149,14 @@ final class Regrouper {
                 fullOrDamaged -> {
                     copy.damage.forEach(catalog::markDamaged);
                     sources.forEach(Regrouper::release);
-                    loop.after(worker.run(copy::discard)
-                            .thenCompose(deleted -> {
+                    loop.after(
+                            worker.run(copy::discard).thenCompose(deleted -> {
                                 if (!deleted) {
                                     catalog.adopt(copy.id, 0);
                                 }
                                 return loop.sleep(tuning.settle());
-                            }), () -> busy = false);
+                            }),
+                            () -> busy = false);
                 });
     }
 

@@ -1,11 +1,11 @@
 package dev.shardlog.broker.store;
 
-import java.util.Set;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Worker;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -44,7 +44,7 @@ final class Salvager {
                 && !file.rewriting
                 && (file.state == DataFile.State.SUSPECT
                         || (file.scannedEarly && !catalog.beingWritten().contains(file.idInHeader))
- || (file.state == DataFile.State.SALVAGED
+                        || (file.state == DataFile.State.SALVAGED
                                 && file.hasUnreadable
                                 && loop.hasElapsed(file.scannedNs, retryAfter)));
     }
@@ -54,13 +54,13 @@ final class Salvager {
         file.pins++;
         file.state = DataFile.State.SUSPECT;
         FileScan scan = new FileScan(in, file.id);
-Set<Long> growing = Set.copyOf(catalog.beingWritten());
+        Set<Long> growing = Set.copyOf(catalog.beingWritten());
         loop.when(
                 run(scan, DataFile.nameOf(file.id)),
                 done -> {
                     file.pins--;
                     catalog.salvaged(file, scan);
-file.scannedEarly = growing.contains(file.idInHeader);
+                    file.scannedEarly = growing.contains(file.idInHeader);
                     busy = false;
                     tend();
                 },

@@ -66,8 +66,8 @@ final class Space {
     }
 
     /** Hands over the oldest spare, if there is one. */
-@Nullable
-DataFile takeSpare() {
+    @Nullable
+    DataFile takeSpare() {
         wantedNs = loop.nowNs();
         return catalog.files().values().stream()
                 .filter(this::isSpare)
@@ -99,9 +99,11 @@ DataFile takeSpare() {
             return new Swept(strangers, disk.freeBytes());
         });
         loop.when(
-                swept, result -> { busy = false;
- result.strangers().forEach(file -> catalog.adopt(file.id, file.sizeBytes));
- measured(result.freeBytes());
+                swept,
+                result -> {
+                    busy = false;
+                    result.strangers().forEach(file -> catalog.adopt(file.id, file.sizeBytes));
+                    measured(result.freeBytes());
                 },
                 failure -> busy = false);
     }
