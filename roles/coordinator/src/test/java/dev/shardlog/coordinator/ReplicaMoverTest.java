@@ -17,6 +17,7 @@ import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,7 +38,7 @@ final class ReplicaMoverTest {
     private final Set<String> behind = new HashSet<>();
     private ClusterState state = ClusterState.UNCREATED;
     private long nowNs;
-    private final ReplicaMover mover = new ReplicaMover(() -> nowNs);
+    private ReplicaMover mover = new ReplicaMover(() -> nowNs);
     private boolean durable = true;
     private BiPredicate<Partition, String> opens = (partition, name) -> true;
     private long documents;
@@ -278,5 +279,19 @@ final class ReplicaMoverTest {
         assertShape(after(SOON), 1, 2);
         documents = 900_000_000;
         assertShape(after(Duration.ofDays(2)), 2, 2);
+    }
+
+    @Test
+    @KnownBug(id = "hang-12", failsWith = "copies given back to a dead indexer")
+    void anIndexerThatWasGivenUpGetsNothingBackFromANewCoordinator() {
+        create(6, AUTO, false);
+        after(SOON);
+        judge("i0", Liveness.DOWN);
+        assertThat(after(Duration.ofMinutes(15)).heldBy("i0")).isEmpty();
+
+        mover = new ReplicaMover(() -> nowNs);
+        assertThat(after(SOON).heldBy("i0"))
+                .as("copies given back to a dead indexer")
+                .isEmpty();
     }
 }

@@ -15,6 +15,7 @@ import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -193,5 +194,31 @@ class HealthTest {
                         "shardlog_http_request_seconds_count{route=\"GET /_log/shards/{shard}/records\",status=\"404\"} 1");
         served.api.removeConsumer("audit").join();
         assertThat(served.get("/metrics").text()).doesNotContain("audit");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-16", failsWith = "a count that nobody has reported")
+    void theStatusDoesNotCountZeroDocumentsWhileNoIndexerAnswers() {
+        served.change(cluster -> {
+            cluster.down("indexer-1", "indexer-2");
+            cluster.conditions.keySet().removeIf(name -> name.startsWith("indexer"));
+        });
+        assertThat(served.get("/_cluster/status")
+                        .json()
+                        .requiredAt("/layout/partitions/0")
+                        .path("documents")
+                        .isNumber())
+                .as("a count that nobody has reported")
+                .isFalse();
+    }
+
+    @Test
+    @KnownBug(id = "hang-11", failsWith = "the removal of the last indexer that runs")
+    void anIndexerThatIsLostDoesNotCountAsTheOneThatStays() {
+        served.change(cluster -> cluster.down("indexer-2"));
+        served.api.declareLost("indexer-2").join();
+        assertThat(served.send("DELETE", "/_cluster/nodes/indexer-1", "").status())
+                .as("the removal of the last indexer that runs")
+                .isBetween(400, 409);
     }
 }

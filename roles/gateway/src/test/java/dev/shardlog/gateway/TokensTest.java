@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.runtime.Principal.Right;
+import dev.shardlog.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -138,5 +139,16 @@ class TokensTest {
         assertThat(served.send("DELETE", "/_tokens/a", "").status()).isEqualTo(404);
         assertThat(served.send("DELETE", "/_tokens/" + token, "").json().toString())
                 .doesNotContain(token);
+    }
+
+    @Test
+    @KnownBug(id = "crash-8", failsWith = "an error that could hold a secret")
+    void aTokenThatIsGivenInPlaceOfItsNameIsNotPrinted() {
+        String secret =
+                served.api.createToken("warehouse", List.of(Right.READ)).join().token();
+        served.api.registerConsumer("warehouse").join();
+        Served.Answer answer = served.send("PUT", "/_log/consumers/warehouse/_owner", "{'token': '" + secret + "'}");
+        assertThat(answer.status()).isBetween(400, 404);
+        assertThat(answer.text()).as("an error that could hold a secret").doesNotContain(secret);
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.client.ProducerOptions;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol;
+import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.OrderCommand.Steer.Turn;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
@@ -14,6 +15,7 @@ import dev.shardlog.cluster.Plan.Phase;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -207,5 +209,25 @@ class PlanTest {
         assertThat(seen.p50Micros()).isBetween(40_000L, seen.p99Micros());
         assertThat(Traffic.of(scene.cluster.condition(scene.owner(0)), BROKERS)).isEqualTo(Traffic.NONE);
         assertThat(scene.verify()).isPositive();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-8", failsWith = "the guard has tripped")
+    void theGuardRollsBackATargetThatIsTooSlowToAnswerInEverySecond() {
+        scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
+        scene.world.await(
+                scene.clients.order(OBJECTS, scene.clients.allShards(), new Pacing(0, 0, false, 600_000, 200, null)));
+        scene.until("the shards have moved", () -> onObjects().size() == 8);
+        SimBucket.Speed usual = SimBucket.Speed.LOCAL;
+        scene.cluster
+                .bucket()
+                .setSpeed(new SimBucket.Speed(new SimBucket.Latency(1500, 1501), usual.get(), usual.list(), 0));
+        for (int write = 0; write < 20 && plan().isActive(); write++) {
+            long sentNs = scene.world.nowNs();
+            scene.call(0).await();
+            assertThat(Duration.ofNanos(scene.world.nowNs() - sentNs).toMillis() > 200 || !plan().isActive())
+                    .isTrue();
+        }
+        assertThat(plan().phase()).as("the guard has tripped").isEqualTo(Phase.ROLLED_BACK);
     }
 }
