@@ -9,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.HttpServer;
+import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -300,9 +301,7 @@ final class LateRequestsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 200})
     void noCopyOfAnAppendIsLoggedAfterItsRefusal(int readAfterMillis) {
-        doing("PUT /blue", "PUT /green", "PUT /blue,green/_alias/shop").run();
-        String append = "POST /shop/_append {'producer':'%s','sequence':1,'writes':[{'op':'upsert','id':'1','doc':{}}]}"
-                .formatted(ask("POST /_log/producers").json().get("producer").asString());
+        String append = appendToAnAliasWithNoWriteIndex();
         // A node's first writes have too short a deadline to outlast a stall.
         world.await(send(SLOW, append));
         world.runFor(Duration.ofSeconds(11));
@@ -314,5 +313,24 @@ final class LateRequestsTest {
         world.await(send(SLOW, append));
         world.runFor(Duration.ofSeconds(3));
         assertThat(ask("GET /green/_doc/1").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aCopyOfAnAppendThatIsUnderWayIsNotLoggedAfterItsRefusal() {
+        String append = appendToAnAliasWithNoWriteIndex();
+        Wires.Rule link =
+                world.wires().hold(message -> message.from().equals(SLOW) && message.request() instanceof LastEntries);
+        CompletableFuture<Answer> first = send(SLOW, append);
+        assertThat(ask(append).status()).isEqualTo(400);
+        doing("PUT /green/_alias/shop {'is_write_index':true}").run();
+        link.lift();
+        world.await(first);
+        assertThat(ask("GET /green/_doc/1").status()).isEqualTo(404);
+    }
+
+    private String appendToAnAliasWithNoWriteIndex() {
+        doing("PUT /blue", "PUT /green", "PUT /blue,green/_alias/shop").run();
+        return "POST /shop/_append {'producer':'%s','sequence':1,'writes':[{'op':'upsert','id':'1','doc':{}}]}"
+                .formatted(ask("POST /_log/producers").json().get("producer").asString());
     }
 }
