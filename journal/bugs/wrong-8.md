@@ -1,11 +1,16 @@
-# wrong-8: the guard misses a very slow target
+# wrong-8: the guard misses a very slow target, or trips in silence
 
-**Open. No fix has been tried.** Found by the testers of leads and of suspects, who were models.
+**Found by** the testers of leads and of suspects, who were models.
 
-**How it shows.** With `--max-p99 200ms` the guard trips at waits of 0.4 s, and never at 1.5 s. A guard whose rollback is refused, because the backend to return to has been removed, says nothing.
+**How it showed.** With `--max-p99 200ms` the guard tripped at waits of 0.4 s, and never at 1.5 s. A guard whose rollback was refused, because the backend to return to had been removed, said nothing.
 
-**Cause.** `Meter` records a wait only when it ends, so a second with no answers has a p99 of 0, and `Pacer` takes it for a fast one and counts its 2.5 s anew. `Pacer.isAllowed` swallows the refusal.
+**Cause.** A writer records a wait when it ends, so a second with no answers has a p99 of 0. `Pacer` took that for a fast second, and counted its 2.5 s anew. It also swallowed the refusal.
 
-**A fix** would count the writes that still wait, and put a refused rollback in health.
+**Fix.** A writer counts as slow until it reports fast answers, or none for 5 s. That is kept for each writer, since another's fast answers would fill the gaps. The guard trips only on a second that
+was measured as slow, so one slow write and then silence trips nothing. A refused rollback is in health for as long as the plan is unfinished.
 
-**Test.** `PlanTest.theGuardRollsBackATargetThatIsTooSlowToAnswerInEverySecond`, expected to fail. With waits of 0.4 s it passes. The silent guard has no test.
+**Where else I looked.** The limit on refusals needs only one second. The soak counts a silent second as calm, but a write is answered or refused within 2 s, which starts it again.
+
+**Tests.** `PlanTest.theGuardRollsBackATargetThatIsTooSlowToAnswerInEverySecond`, `PacerTest`.
+
+**Cost.** None measured. **Left.** A new coordinator forgets a refused rollback until the guard trips again.

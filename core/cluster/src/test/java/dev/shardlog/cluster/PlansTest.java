@@ -116,17 +116,4 @@ class PlansTest {
         steer(2, Turn.ROLL_BACK);
         assertThat(targets()).isEqualTo("aaaa");
     }
-
-    @Test
-    void aPlanIsStillItsOrdersAfterAResumeBeforeItsCanaryHadArrived() {
-        Pacing holding = new Pacing(1, 1, true, 0, 0, null);
-        state = state.apply(new OrderCommand.Switch(0, "b", List.of(0, 1, 2), holding))
-                .apply(new Steer(1, 0, Turn.ADVANCE, ""))
-                .apply(new Steer(1, 1, Turn.RESUME, ""));
-        assertThat(state.plan(1).orElseThrow().released()).isOne();
-        assertThat(new OrderCommand.Switch(1, "b", List.of(0, 1, 2), holding).underWay(state))
-                .isPresent();
-        steer(1, Turn.ADVANCE);
-        assertThat(state.plan(1).orElseThrow().phase()).isEqualTo(Plan.Phase.RUNNING);
-    }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs each planner of this package at its own rhythm, and commits what it proposes. */
 public final class Coordinator {
@@ -46,6 +47,7 @@ public final class Coordinator {
     private final Loop loop;
     private final Metadata metadata;
     private final ReplicaMover mover;
+    private final Pacer pacer;
 
     /** What the nodes said when the balancer last had work. */
     private Map<String, Condition> conditions = Map.of();
@@ -60,6 +62,7 @@ public final class Coordinator {
         this.loop = loop;
         this.metadata = metadata;
         this.mover = new ReplicaMover(loop::nowNs);
+        this.pacer = new Pacer(loop, metadata::nowMicros);
         startSwitching();
         startTrimming();
         arrange();
@@ -71,7 +74,7 @@ public final class Coordinator {
         Duty clearing = new Duty(Clearance::plan);
         metadata.onChange(clearing::run);
         loop.every(TICK, clearing::run);
-        pace(new Pacer(loop, metadata::nowMicros));
+        pace();
     }
 
     private void startTrimming() {
@@ -112,7 +115,11 @@ public final class Coordinator {
             presence.report(
                     !metadata.state().isCreated()
                             ? Condition.STARTING
-                            : new Condition(waitingFor(drainer), Map.of(), mover.problems()));
+                            : new Condition(
+                                    waitingFor(drainer),
+                                    Map.of(),
+                                    Stream.concat(mover.problems().stream(), pacer.problems().stream())
+                                            .toList()));
         });
     }
 
@@ -130,7 +137,7 @@ public final class Coordinator {
     }
 
     /** Only a guard needs the writers' figures, so they are fetched only while there is one. */
-    private void pace(Pacer pacer) {
+    private void pace() {
         CompletableFuture<Optional<Map<String, Condition>>> figures = Pacer.isGuarding(metadata.state())
                 ? metadata.conditions().thenApply(Optional::of).exceptionally(unknown -> Optional.empty())
                 : completedFuture(Optional.empty());
@@ -138,7 +145,7 @@ public final class Coordinator {
                 figures.thenCompose(known -> pacer.plan(metadata.state(), known)
                         .map(metadata::commit)
                         .orElseGet(() -> completedFuture(metadata.state()))),
-                () -> loop.schedule(PACE_EVERY, () -> pace(pacer)));
+                () -> loop.schedule(PACE_EVERY, this::pace));
     }
 
     private String waitingFor(Drainer drainer) {

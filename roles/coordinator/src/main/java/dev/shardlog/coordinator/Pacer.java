@@ -2,9 +2,11 @@ package dev.shardlog.coordinator;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.OrderCommand.Steer;
 import dev.shardlog.cluster.Pacing;
 import dev.shardlog.cluster.Plan;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
@@ -29,11 +31,34 @@ final class Pacer {
     /** An order clears the writers' verdicts on its target, but their figures say so only a period later. */
     private static final Duration VERDICTS_LAG = Traffic.PERIOD.multipliedBy(3).dividedBy(2);
 
+    /** A writer reports a wait only when it ends, so between slow answers come seconds with none. */
+    private static final Duration SLOW_REMEMBERED = SLOW_FOR.multipliedBy(2);
+
     private final class Watch {
         final long firstSeenNs = loop.nowNs();
+
+        /** When each writer whose latest answers were slow last reported them. */
+        final Map<String, Long> slowAtNs = new TreeMap<>();
+
         long step = -1;
         long calmSinceNs;
         long fastUntilNs = firstSeenNs;
+        Optional<String> trouble = Optional.empty();
+
+        void measure(Plan plan, ClusterState state, Map<String, Condition> conditions) {
+            for (Member writer : state.members(Role.WRITER)) {
+                Traffic own = Traffic.of(conditions.getOrDefault(writer.name(), Condition.STARTING), plan.to());
+                if (writer.up() && isSlow(plan, own)) {
+                    slowAtNs.put(writer.name(), loop.nowNs());
+                } else if (own.p99Micros() > 0) {
+                    slowAtNs.remove(writer.name());
+                }
+            }
+            slowAtNs.values().removeIf(atNs -> loop.hasElapsed(atNs, SLOW_REMEMBERED));
+            if (slowAtNs.isEmpty()) {
+                fastUntilNs = loop.nowNs();
+            }
+        }
     }
 
     private final Loop loop;
@@ -52,40 +77,53 @@ final class Pacer {
 
     /** A guarded plan goes on only with {@code conditions} at hand. Without them, it does not count as calm. */
     Optional<Command> plan(ClusterState state, Optional<Map<String, Condition>> conditions) {
-        watches.keySet().removeIf(order -> state.plan(order).isEmpty());
+        watches.keySet()
+                .removeIf(order -> state.plan(order).filter(Plan::isActive).isEmpty());
         List<Command> commands = new ArrayList<>();
         for (Plan plan : state.plans()) {
             if (plan.isActive()) {
-                judge(plan, state, conditions.map(known -> Traffic.of(state, known, plan.to())))
-                        .ifPresent(commands::add);
+                judge(plan, state, conditions).ifPresent(commands::add);
             }
         }
-        return commands.stream().filter(command -> isAllowed(command, state)).findFirst();
+        return commands.stream().findFirst();
+    }
+
+    /** The guards that have tripped in vain. */
+    List<String> problems() {
+        return watches.values().stream()
+                .flatMap(watch -> watch.trouble.stream())
+                .toList();
     }
 
     /** A rollback to a backend that has lost its servers is refused every time, and must not hold up other plans. */
-    private static boolean isAllowed(Command command, ClusterState state) {
+    private Optional<Command> rollBack(Plan plan, String breach, ClusterState state, Watch watch) {
+        Command command = signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, breach));
         try {
             state.apply(command);
-            return true;
+            return Optional.of(command);
         } catch (Failure refused) {
-            return false;
+            watch.trouble = Optional.of("the guard of order " + plan.order() + " tripped, since " + breach
+                    + ", and cannot roll back: " + refused.getMessage());
+            return Optional.empty();
         }
     }
 
-    private Optional<Command> judge(Plan plan, ClusterState state, Optional<Traffic> traffic) {
+    private static boolean isSlow(Plan plan, Traffic traffic) {
+        long mostMillis = plan.pacing().maxP99Millis();
+        return mostMillis > 0 && traffic.p99Micros() / 1000 > mostMillis;
+    }
+
+    private Optional<Command> judge(Plan plan, ClusterState state, Optional<Map<String, Condition>> conditions) {
+        Optional<Traffic> traffic = conditions.map(known -> Traffic.of(state, known, plan.to()));
         Pacing pacing = plan.pacing();
         Watch watch = watches.computeIfAbsent(plan.order(), unseen -> new Watch());
-        boolean slow =
-                pacing.maxP99Millis() > 0 && traffic.orElse(Traffic.NONE).p99Micros() / 1000 > pacing.maxP99Millis();
-        if (!slow) {
-            watch.fastUntilNs = loop.nowNs();
-        }
+        boolean slow = isSlow(plan, traffic.orElse(Traffic.NONE));
+        watch.measure(plan, state, conditions.orElse(Map.of()));
         Optional<String> breach =
                 traffic.filter(known -> pacing.isGuarded()).flatMap(known -> breach(plan, known, watch));
         if (breach.isPresent()) {
-            return Optional.of(
-                    signed("guard", new Steer(plan.order(), plan.step(), Steer.Turn.ROLL_BACK, breach.get())));
+            watch.calmSinceNs = loop.nowNs();
+            return rollBack(plan, breach.get(), state, watch);
         }
         boolean calm = plan.phase() == Plan.Phase.RUNNING
                 && !slow
@@ -111,7 +149,7 @@ final class Pacer {
         if (traffic.distrusted() > 0 && loop.hasElapsed(watch.firstSeenNs, VERDICTS_LAG)) {
             return Optional.of(plan.to() + " stopped answering " + traffic.distrusted() + " of the writers");
         }
-        return loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)
+        return isSlow(plan, traffic) && loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)
                 ? Optional.of("the p99 wait on " + plan.to() + " stayed over "
                         + plan.pacing().maxP99Millis() + " ms, and was " + traffic.p99Micros() / 1000 + " ms")
                 : Optional.empty();

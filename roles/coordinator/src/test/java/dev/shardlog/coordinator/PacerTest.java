@@ -56,11 +56,15 @@ final class PacerTest {
         Map<String, Long> figures = new HashMap<>();
         new Traffic(0, 0, 100, 0, 0, 0).report("refusing", figures);
 
-        state = state.apply(new Pacer(new World(1).start("coordinator"), () -> 0)
-                .plan(state, Optional.of(Map.of("writer", new Condition("", figures))))
+        Pacer pacer = new Pacer(new World(1).start("coordinator"), () -> 0);
+        state = state.apply(pacer.plan(state, Optional.of(Map.of("writer", new Condition("", figures))))
                 .orElseThrow());
 
         assertThat(state.plans()).extracting(Plan::phase).containsExactly(Plan.Phase.RUNNING, Plan.Phase.ROLLED_BACK);
         assertThat(state.shard(1).target()).isEqualTo("sound");
+        assertThat(pacer.problems())
+                .singleElement()
+                .asString()
+                .contains("order 2", "cannot roll back", "lost its servers");
     }
 }

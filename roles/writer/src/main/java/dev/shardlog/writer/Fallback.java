@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.cluster.Plan;
 import dev.shardlog.log.Probe;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.loglet.Backend;
@@ -53,6 +54,7 @@ final class Fallback {
     private final Contacts contacts;
     private final PeerHealth<String> health;
     private final Map<String, Long> usualWaitsNs = new HashMap<>();
+    private long latestOrder;
 
     Fallback(Loop loop, Metadata metadata, Function<String, Backend> backends, OwnedShards shards, Contacts contacts) {
         this.loop = loop;
@@ -84,6 +86,22 @@ final class Fallback {
     /** An operator's order overrides the verdict. */
     void ordered(String backend) {
         health.forget(backend);
+    }
+
+    /** A new order does so for a writer that has none of its shards too, since its guard heeds every writer's verdict. */
+    void noteOrders(List<Plan> plans) {
+        for (Plan plan : plans) {
+            if (plan.order() > latestOrder) {
+                latestOrder = plan.order();
+                ordered(plan.to());
+            }
+        }
+    }
+
+    /** Whether operators have left shards a trusted backend to fall back to. */
+    boolean isAllowed() {
+        return metadata.state().backends().values().stream()
+                .anyMatch(spec -> !spec.excluded() && health.trusts(spec.name()));
     }
 
     /** The backends that are not trusted now. */

@@ -136,6 +136,7 @@ public final class Writer {
                 gained.add(gain(shard));
             }
         }
+        fallback.noteOrders(state.plans());
         takeovers.begin(gained);
         steer.request();
         tails.mayHaveNews();
@@ -190,8 +191,8 @@ public final class Writer {
         } else if (!stuck.isEmpty()) {
             waitingFor = stuck.size() + " unwritable shards; " + causes(stuck);
         } else if (!fallback.suspects().isEmpty()) {
-            waitingFor = "backend " + String.join(" and ", fallback.suspects())
-                    + " to answer for a while; shards fall back meanwhile";
+            waitingFor = "backend " + String.join(" and ", fallback.suspects()) + " to answer for a while"
+                    + (fallback.isAllowed() ? "; shards fall back meanwhile" : "; no other may be fallen back to");
         }
         Map<String, Long> figures = new TreeMap<>(meters.figures());
         figures.put("shards", (long) shards.all().size());

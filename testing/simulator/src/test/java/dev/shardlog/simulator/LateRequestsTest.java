@@ -81,8 +81,11 @@ final class LateRequestsTest {
     }
 
     private Answer ask(String request) {
-        CompletableFuture<Answer> answer = send(OTHER, request);
-        return world.await(answer).status() == 503 ? ask(request) : answer.join();
+        Answer answer = world.await(send(OTHER, request));
+        for (int resend = 0; resend < 5 && answer.status() == 503; resend++) {
+            answer = world.await(send(OTHER, request));
+        }
+        return answer;
     }
 
     private Runnable doing(String... requests) {
@@ -318,8 +321,11 @@ final class LateRequestsTest {
     @Test
     void aCopyOfAnAppendThatIsUnderWayIsNotLoggedAfterItsRefusal() {
         String append = appendToAnAliasWithNoWriteIndex();
-        Wires.Rule link =
-                world.wires().hold(message -> message.from().equals(SLOW) && message.request() instanceof LastEntries);
+        Wires.Rule link = world.wires()
+                .hold(message -> message.from().equals(SLOW)
+                        && !message.answer()
+                        && message.request() instanceof LastEntries last
+                        && append.contains(last.producer().toString()));
         CompletableFuture<Answer> first = send(SLOW, append);
         assertThat(ask(append).status()).isEqualTo(400);
         doing("PUT /green/_alias/shop {'is_write_index':true}").run();

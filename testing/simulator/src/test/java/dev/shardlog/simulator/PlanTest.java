@@ -15,7 +15,6 @@ import dev.shardlog.cluster.Plan.Phase;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
 import dev.shardlog.cluster.Traffic;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -147,6 +146,9 @@ class PlanTest {
         steer(Turn.RESUME);
         scene.runMillis(3000);
         assertThat(plan().released()).isOne();
+        assertThat(plan().pacing().hold())
+                .as("the pace by which a repeat finds it")
+                .isTrue();
 
         stall.lift();
         await(Phase.DONE);
@@ -212,7 +214,6 @@ class PlanTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-8", failsWith = "the guard has tripped")
     void theGuardRollsBackATargetThatIsTooSlowToAnswerInEverySecond() {
         scene.world.await(scene.cluster.attach("excluder").metadata().commit(new OrderCommand.Exclude(BROKERS, true)));
         scene.world.await(
@@ -229,5 +230,25 @@ class PlanTest {
                     .isTrue();
         }
         assertThat(plan().phase()).as("the guard has tripped").isEqualTo(Phase.ROLLED_BACK);
+    }
+
+    @Test
+    void theGuardDoesNotTripOnTheOldVerdictOfAWriterThatTheOrderGivesNoShard() {
+        scene.clients.pipeline(Duration.ofMillis(60), ProducerOptions.DEFAULT);
+        scene.switchTo(OBJECTS);
+        SimBucket.Rule stall = scene.cluster.bucket().hold(call -> true);
+        scene.runMillis(5000);
+        scene.switchTo(BROKERS);
+        stall.lift();
+
+        scene.world.await(scene.clients.order(OBJECTS, List.of(0), new Pacing(0, 0, false, 4000, 1000, null)));
+        scene.until(
+                "the plan ends",
+                () -> scene.cluster
+                        .state()
+                        .plan(3)
+                        .filter(plan -> !plan.isActive())
+                        .isPresent());
+        assertThat(scene.cluster.state().plans().getLast().phase()).isEqualTo(Phase.DONE);
     }
 }

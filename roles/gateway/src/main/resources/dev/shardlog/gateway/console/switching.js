@@ -64,8 +64,8 @@ async function check() {
 
 /** Without a refusal, nobody can say that a change was not made. */
 async function change(path, body) {
-  const { version } = await call("GET", "/_cluster/version");
   try {
+    const { version } = await call("GET", "/_cluster/version");
     return await call("POST", path, body, { "Shardlog-As-Of": version });
   } catch (error) {
     if (error.status < 500 || ["unavailable_exception", "overtaken_exception"].includes(error.type)) {
