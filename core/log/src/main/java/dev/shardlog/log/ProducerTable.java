@@ -54,7 +54,7 @@ final class ProducerTable {
     /** An id dated further ahead than this is kept until its time, and counts against a limit of its own. */
     private static final long AHEAD_MICROS = TimeUnit.SECONDS.toMicros(5);
 
-    /** An id dated further ahead than this is refused, so one that an earlier release took need not be kept. */
+    /** An id dated further ahead than this is refused, so one that an earlier release took is kept only until it is idle. */
     private static final long FAR_AHEAD_MICROS = TimeUnit.DAYS.toMicros(3650);
 
     private static final long LIFETIME_MICROS = TimeUnit.MICROSECONDS.convert(Limits.KEY_LIFETIME);
@@ -245,15 +245,16 @@ final class ProducerTable {
         addedSinceSweep = 0;
         // By the shard's time, which never falls: these go without a trace, so they must stay refused.
         long farMicros = now.shardMicros() + FAR_AHEAD_MICROS;
+        long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
         histories
                 .entrySet()
                 .removeIf(known -> known.getKey().issuedMicros() > farMicros
+                        && known.getValue().last().timestamp < idleSince
                         && known.getValue().last().position < released);
         datedAhead = (int) histories.keySet().stream()
                 .filter(producer -> isAhead(producer, now.clusterMicros()))
                 .count();
 
-        long idleSince = now.shardMicros() - TimeUnit.MICROSECONDS.convert(tuning.producerIdle());
         long crowdedBelow = hasManyProducers() ? lastPositionOfIdlestKept(now.clusterMicros()) : 0;
         histories.entrySet().removeIf(known -> {
             Receipt last = known.getValue().last();

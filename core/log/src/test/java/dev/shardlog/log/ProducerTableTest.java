@@ -224,8 +224,11 @@ class ProducerTableTest {
         sweep(next, nowMicros);
         churn(100, 1);
         assertThat(offer(entry(new ProducerId(DAY, 0), 1, 0))).isInstanceOf(ProducerTable.Resend.class);
-        assertThat(offer(entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0)))
-                .isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
+        Entry farAhead = entry(new ProducerId(Long.MAX_VALUE - 10, 10), 1, 0);
+        assertThat(offer(farAhead)).isInstanceOf(ProducerTable.Resend.class);
+        nowMicros += 2 * DAY;
+        sweep(next, nowMicros);
+        assertThat(offer(farAhead)).isEqualTo(new ProducerTable.Refused(Verdict.DATED_AHEAD));
     }
 
     @Test
