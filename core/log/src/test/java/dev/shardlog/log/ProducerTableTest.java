@@ -1,5 +1,7 @@
 package dev.shardlog.log;
 
+import dev.shardlog.testkit.KnownBug;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Block;
@@ -212,6 +214,24 @@ class ProducerTableTest {
                     .isIn(FRESH, new ProducerTable.Refused(Verdict.DATED_AHEAD));
         }
         churn(100, 1);
+    }
+
+    /** 3,000 short jobs have each written once to each of 1,024 shards. */
+    @Test
+    @KnownBug(id = "crash-5", failsWith = "the heap that an heir needs")
+    void theTablesOfAllShardsFitInHalfOfASmallWritersHeap() {
+        for (int job = 0; job < 3000; job++) {
+            add(entry(new ProducerId(job + 1, job), 1, 0), next++, 0).released();
+        }
+        ByteBuffer checkpoint = ByteBuffer.wrap(table.checkpoint(next));
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        table = ProducerTable.restore(LogTuning.DEFAULT, checkpoint, nowMicros);
+
+        assertThat(1024 * (threads.getCurrentThreadAllocatedBytes() - before))
+                .as("the heap that an heir needs")
+                .isLessThan(256L << 20);
     }
 
     @Test
