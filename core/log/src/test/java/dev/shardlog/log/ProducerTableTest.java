@@ -1,7 +1,5 @@
 package dev.shardlog.log;
 
-import dev.shardlog.testkit.KnownBug;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.loglet.Block;
@@ -12,6 +10,8 @@ import dev.shardlog.protocol.Limits;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
