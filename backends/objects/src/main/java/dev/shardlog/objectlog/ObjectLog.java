@@ -34,6 +34,9 @@ public final class ObjectLog {
     /** How often a service's {@link dev.shardlog.bucket.CheckedBucket} should try the store out. */
     public static final Duration TRIAL_PERIOD = Duration.ofSeconds(20);
 
+    /** Starts the keys that hold blocks. */
+    public static final String DATA_PREFIX = "log/";
+
     /** The figure for the bytes that are due to be packed. */
     static final String BACKLOG_FIGURE = "compaction_backlog_bytes";
 

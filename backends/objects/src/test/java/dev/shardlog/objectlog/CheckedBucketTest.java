@@ -1,11 +1,13 @@
 package dev.shardlog.objectlog;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.Placement;
@@ -23,12 +25,16 @@ import dev.shardlog.testkit.World;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +56,7 @@ class CheckedBucketTest {
     private final SimBucket right = new SimBucket(world);
     private final SimBucket wrong = new SimBucket(world);
     private final List<Registry.Linked> stored = new ArrayList<>();
+    private final Map<String, SimNode> running = new TreeMap<>();
     private Flaw flaw = Flaw.NONE;
     private Optional<String> recorded = Optional.empty();
 
@@ -60,21 +67,41 @@ class CheckedBucketTest {
         }
 
         @Override
-        public CompletableFuture<String> propose(String value) {
-            recorded = Optional.of(recorded.orElse(value));
+        public CompletableFuture<String> replace(@Nullable String old, String value) {
+            recorded =
+                    Optional.of(recorded.filter(present -> !present.equals(old)).orElse(value));
             return completedFuture(recorded.orElseThrow());
         }
     };
 
-    private Bucket start(String name, SimBucket store) {
+    /** Each store is behind an endpoint of its own. */
+    private Bucket start(String name, SimBucket... stores) {
         SimNode node = world.start(name);
+        running.put(name, node);
         return new CheckedBucket(
                 node,
-                new Flawed(store.view(node)),
+                node.network(),
+                new Flawed(Stream.of(stores).map(store -> store.view(node)).toList()),
                 registry.join(node, "zone"),
-                record,
-                () -> ObjectLog.tracesOf(stored),
-                ObjectLog.TRIAL_PERIOD);
+                new BucketUse(
+                        record,
+                        () -> running.values().stream()
+                                .filter(other -> !other.equals(node))
+                                .map(SimNode::address)
+                                .toList(),
+                        ObjectLog.DATA_PREFIX,
+                        () -> ObjectLog.tracesOf(stored),
+                        ObjectLog.TRIAL_PERIOD));
+    }
+
+    private void stop(String name) {
+        requireNonNull(running.remove(name)).kill();
+    }
+
+    private void putData(Bucket bucket, int objects) {
+        for (int number = 0; number < objects; number++) {
+            world.await(bucket.put("log/" + number, new byte[1]));
+        }
     }
 
     private String problemsAfter(int seconds, String name) {
@@ -101,6 +128,75 @@ class CheckedBucketTest {
         assertThat(problemsAfter(30, "one")).isEmpty();
         assertThat(problemsAfter(0, "other")).contains("wrong bucket");
         assertThat(wrong.objects()).isEmpty();
+    }
+
+    @Test
+    void theBucketThatAMoveLeftBehindIsRefusedEvenWhileNoOtherNodeRuns() {
+        putData(start("one", wrong), 1);
+        stop("one");
+        right.objects().putAll(wrong.objects());
+        putData(start("moved", right), 2);
+        stop("moved");
+
+        assertRefused(start("added", wrong).put("log/late", new byte[1]));
+        assertThat(wrong.keys("log/")).containsExactly("log/0");
+    }
+
+    @Test
+    void aNodeOnACopyDoesNotDisplaceOneThatRuns() {
+        Bucket one = start("one", right);
+        putData(one, 1);
+        wrong.objects().putAll(right.objects());
+        Bucket added = start("added", wrong);
+        assertThatThrownBy(() -> putData(added, 2)).hasMessageContaining("on a copy");
+        assertThat(problemsAfter(60, "one")).isEmpty();
+
+        stop("one");
+        assertThat(problemsAfter(30, "added")).contains("on a copy");
+        assertThat(wrong.keys("log/")).containsExactly("log/0");
+    }
+
+    @Test
+    void aRunThatStoredNoDataInACopyLeavesTheBucketUsable() {
+        putData(start("one", right), 1);
+        stop("one");
+        wrong.objects().putAll(right.objects());
+        world.await(start("astray", wrong).put(Keys.fence(1), new byte[1]));
+        stop("astray");
+        putData(start("back", right), 2);
+    }
+
+    @Test
+    void anEndpointWithoutTheLabelGetsNoCallAndIsNamed() {
+        putData(start("one", right), 1);
+        putData(start("two", right, wrong, right), 20);
+        assertThat(problemsAfter(30, "two")).contains("its endpoint number 1 lacks the cluster's label");
+        assertThat(wrong.objects()).isEmpty();
+        assertThat(right.keys("log/")).hasSize(20);
+    }
+
+    @Test
+    void aNodeWhoseEndpointsLeadToTwoCopiesUsesNeither() {
+        putData(start("one", right), 1);
+        stop("one");
+        wrong.objects().putAll(right.objects());
+        Bucket two = start("two", right, wrong);
+        assertThatThrownBy(() -> putData(two, 2)).hasMessageContaining("leads to a copy");
+        assertThat(problemsAfter(30, "two")).contains("leads to a copy");
+        assertThatThrownBy(() -> putData(two, 2)).hasMessageContaining("leads to a copy");
+    }
+
+    @Test
+    void anEndpointThatFirstAnswersLaterMustShowWhatTheOthersHave() {
+        putData(start("one", right), 1);
+        SimBucket.Rule outage = wrong.refuse(call -> true);
+        Bucket two = start("two", right, wrong);
+        putData(two, 2);
+        wrong.objects().putAll(right.objects());
+        outage.lift();
+        assertThat(problemsAfter(5, "two")).contains("leads to a copy");
+        putData(two, 20);
+        assertThat(wrong.keys("log/")).hasSize(2);
     }
 
     @Test
@@ -198,33 +294,51 @@ class CheckedBucketTest {
     }
 
     private final class Flawed implements Bucket {
-        private final Bucket store;
+        private final List<Bucket> stores;
+        private final BitSet barred = new BitSet();
         private final Set<String> askedFor = new HashSet<>();
 
-        Flawed(Bucket store) {
-            this.store = store;
+        private int turn;
+
+        Flawed(List<Bucket> stores) {
+            this.stores = stores;
+        }
+
+        @Override
+        public List<Endpoint> endpoints() {
+            return IntStream.range(0, stores.size())
+                    .mapToObj(nth -> new Endpoint("number " + nth, stores.get(nth), used -> barred.set(nth, !used)))
+                    .toList();
+        }
+
+        /** Those in use take turns. */
+        private Bucket store() {
+            do {
+                turn = (turn + 1) % stores.size();
+            } while (barred.get(turn) && barred.cardinality() < stores.size());
+            return stores.get(turn);
         }
 
         @Override
         public CompletableFuture<Done> put(String key, byte[] contents) {
-            return store.put(key, contents);
+            return store().put(key, contents);
         }
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String key) {
             return flaw == Flaw.CACHES_ABSENCE && key.startsWith("trials/") && !askedFor.add(key)
                     ? completedFuture(Optional.empty())
-                    : store.get(key);
+                    : store().get(key);
         }
 
         @Override
         public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
-            return flaw == Flaw.IGNORES_RANGES ? store.get(key) : store.get(key, offset, length);
+            return flaw == Flaw.IGNORES_RANGES ? store().get(key) : store().get(key, offset, length);
         }
 
         @Override
         public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
-            return store.page(prefix, startAfter, token);
+            return store().page(prefix, startAfter, token);
         }
 
         @Override
@@ -232,7 +346,7 @@ class CheckedBucketTest {
             if (flaw == Flaw.DENIES_DELETES) {
                 return failedFuture(new Failure(Failure.Kind.DENIED, "denied"));
             }
-            return flaw == Flaw.IGNORES_DELETES ? Done.now() : store.delete(keys);
+            return flaw == Flaw.IGNORES_DELETES ? Done.now() : store().delete(keys);
         }
 
         @Override

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ public interface Bucket {
             return token != null;
         }
     }
+
+    /**
+     * One of the ways to the store.
+     *
+     * @param alone the bucket as this endpoint shows it
+     * @param use says whether other calls may take it. While no endpoint may, they take any
+     */
+    record Endpoint(String name, Bucket alone, Consumer<Boolean> use) {}
 
     CompletableFuture<Done> put(String key, byte[] contents);
 
@@ -59,6 +68,10 @@ public interface Bucket {
     /** Whether the bucket is known to be missing, out of bounds or not this cluster's, so that every call fails. */
     default boolean isRefused() {
         return false;
+    }
+
+    default List<Endpoint> endpoints() {
+        return List.of(new Endpoint("the store", this, used -> {}));
     }
 
     /** The first page of a listing that has a key, or else its last page. */

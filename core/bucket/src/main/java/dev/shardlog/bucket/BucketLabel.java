@@ -1,6 +1,7 @@
 package dev.shardlog.bucket;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -8,6 +9,7 @@ import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Register;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * {@code _label/ID}, and the metadata holds the id.
  *
  * <p>The label is stored first and recorded second, so a crash leaves at most a stray label, and of two nodes with
- * different buckets only one wins. Once an id is recorded, no node ever stores a label again. The id is in the key, so
- * damage to the object's bytes does not matter. The key sorts before all others, so whatever empties a bucket in the
- * order of a listing takes the label first.
+ * different buckets only one wins. The id is in the key, so damage to the object's bytes does not matter. The key sorts
+ * before all others, so whatever empties a bucket in the order of a listing takes the label first.
+ *
+ * <p>A copy of the bucket has the label too. So before the first data of a run counts as stored, it {@linkplain #renew renews} the
+ * label, and every copy that was made before that run is a wrong bucket from then on.
  */
 final class BucketLabel {
     private static final String PREFIX = "_label/";
@@ -29,29 +33,65 @@ final class BucketLabel {
     private final Register record;
     private final Supplier<List<String>> expected;
     private final String proposal;
-    private @Nullable String key;
+    private final ProvedEndpoints endpoints;
 
-    BucketLabel(Loop loop, Bucket bucket, Register record, Supplier<List<String>> expected) {
+    /** The id that was recorded when this run first looked, or empty if none was. */
+    private @Nullable String inherited;
+
+    private @Nullable CompletableFuture<Done> prepared;
+
+    BucketLabel(Loop loop, Bucket bucket, BucketUse use, ProvedEndpoints endpoints) {
         this.bucket = bucket;
-        this.record = record;
-        this.expected = expected;
+        this.record = use.record();
+        this.expected = use.expected();
+        this.endpoints = endpoints;
         this.proposal = HexFormat.of().toHexDigits(loop.random().nextLong());
     }
 
     /** Gives the label's key. It fails transiently while it cannot tell, and otherwise if the bucket is wrong. */
     CompletableFuture<String> verify() {
-        return recordedKey()
-                .thenCompose(label -> exists(label).thenApply(found -> {
-                    if (!found) {
-                        throw Failure.conflict("it lacks the cluster's label " + label
-                                + ", so it is the wrong bucket, or has been emptied");
-                    }
-                    return label;
-                }));
+        return recordedKey().thenCompose(label -> endpoints.find(label).thenApply(found -> label));
+    }
+
+    /** Whether the bucket had no label when this run began, so that no earlier copy has one. */
+    boolean isFirst() {
+        return "".equals(inherited);
+    }
+
+    /** Whether an endpoint that is in use still shows it. */
+    CompletableFuture<Boolean> isPresent() {
+        return recordedKey().thenCompose(label -> exists(bucket, label));
+    }
+
+    /** Stores the next label ahead of its use, so that a first write need not wait for that. */
+    CompletableFuture<Done> prepare() {
+        if (prepared == null || prepared.isCompletedExceptionally()) {
+            prepared = isFirst()
+                    ? Done.now()
+                    : isPresent()
+                            .thenCompose(present -> present
+                                    ? bucket.put(PREFIX + proposal, CONTENTS)
+                                    : failedFuture(Failure.retryable("it lacks its label")));
+        }
+        return prepared;
+    }
+
+    /** Records the next label, unless some node has since this run began. If it gives false, that one's must be verified. */
+    CompletableFuture<Boolean> renew() {
+        return record.read()
+                .thenCompose(id -> id.equals(Optional.ofNullable(inherited))
+                        ? prepare().thenCompose(done -> record.replace(inherited, proposal))
+                        : completedFuture(id.orElse("")))
+                .thenApply(proposal::equals);
+    }
+
+    static Failure lacking(String subject, String label) {
+        return Failure.conflict(subject + " lacks the cluster's label " + label
+                + ", so it is an old copy or the wrong bucket, or has been emptied");
     }
 
     /** A store cannot serve an object whose every copy is damaged, but still lists it. */
-    private CompletableFuture<Boolean> exists(String label) {
+    static CompletableFuture<Boolean> exists(Bucket bucket, String label) {
         return bucket.get(label).thenApply(found -> found.isPresent()).exceptionallyCompose(error -> {
             Failure failure = Failure.of(error);
             if (!failure.isTransient()) {
@@ -67,22 +107,19 @@ final class BucketLabel {
     }
 
     private CompletableFuture<String> recordedKey() {
-        if (key != null) {
-            return completedFuture(key);
-        }
         return record.read()
-                .thenCompose(id -> id.isPresent() ? completedFuture(id.get()) : adopt())
-                .thenApply(id -> {
-                    key = PREFIX + id;
-                    return key;
-                });
+                .thenCompose(id -> {
+                    inherited = inherited == null ? id.orElse("") : inherited;
+                    return id.isPresent() ? completedFuture(id.get()) : adopt();
+                })
+                .thenApply(PREFIX::concat);
     }
 
     private CompletableFuture<String> adopt() {
         List<String> prefixes = expected.get();
         return (prefixes.isEmpty() ? Done.now() : requireAnyOf(prefixes, 0))
                 .thenCompose(done -> bucket.put(PREFIX + proposal, CONTENTS))
-                .thenCompose(done -> record.propose(proposal))
+                .thenCompose(done -> record.replace(null, proposal))
                 .thenCompose(id -> id.equals(proposal)
                         ? completedFuture(id)
                         : bucket.delete(List.of(PREFIX + proposal)).thenApply(done -> id));

@@ -31,7 +31,12 @@ final class BucketTrial {
     BucketTrial(Loop loop, Bucket bucket, String node) {
         this.loop = loop;
         this.bucket = bucket;
-        this.prefix = "trials/" + node + "/";
+        this.prefix = prefixOf(node);
+    }
+
+    /** Each trial deletes what is left there. */
+    static String prefixOf(String node) {
+        return "trials/" + node + "/";
     }
 
     /** Fails with the first thing that is wrong. */

@@ -6,8 +6,8 @@ import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Presence;
-import dev.shardlog.runtime.Register;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * <p>No call reaches the store until its {@link BucketLabel} has been found, or after it has been missed. Each listing
  * looks for the label again, so an emptied bucket never passes for one that holds nothing. What a {@link BucketTrial}
  * finds is only reported: a bucket that refuses deletes still serves reads.
+ *
+ * <p>A copy has the label too. So a run also starts only if its {@link ProvedEndpoints} and its {@link BucketSharers} see
+ * the same objects, and no put of data succeeds before the label has been renewed.
  */
 public final class CheckedBucket implements Bucket {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedBucket.class);
@@ -48,7 +51,9 @@ public final class CheckedBucket implements Bucket {
     private final Bucket store;
     private final BucketLabel label;
     private final BucketTrial trial;
-    private final Duration trialPeriod;
+    private final ProvedEndpoints endpoints;
+    private final BucketSharers sharers;
+    private final BucketUse use;
     private final Presence presence;
     private Standing standing = Standing.UNKNOWN;
     private Condition reported = Condition.STARTING;
@@ -62,29 +67,32 @@ public final class CheckedBucket implements Bucket {
     /** Null while a round is under way. */
     private Loop.@Nullable Timer nextRound;
 
+    /** Null until the first data is put. */
+    private @Nullable CompletableFuture<Done> renewal;
+
+    /** Whether this run has once found that it is on no mere copy. */
+    private boolean compared;
+
     private long triedAtNs;
     private long failingSinceNs;
     private long listedAtNs;
     private boolean failing;
 
-    /**
-     * @param record holds the id of the label
-     * @param expected prefixes of which one must have a key, if there are any, for a bucket to be labelled
-     * @param trialPeriod the time between trials, each of which costs a put, a listing and a delete
-     */
-    public CheckedBucket(
-            Loop loop,
-            Bucket store,
-            Presence presence,
-            Register record,
-            Supplier<List<String>> expected,
-            Duration trialPeriod) {
+    public CheckedBucket(Loop loop, Network network, Bucket store, Presence presence, BucketUse use) {
+        FreshObject fresh = new FreshObject(loop, store, presence.name());
         this.loop = loop;
         this.store = store;
         this.presence = presence;
-        this.label = new BucketLabel(loop, store, record, expected);
+        this.use = use;
+        this.endpoints = new ProvedEndpoints(loop, store, fresh);
+        this.sharers = new BucketSharers(loop, network, fresh, use.sharers());
+        this.label = new BucketLabel(loop, store, use, endpoints);
         this.trial = new BucketTrial(loop, store, presence.name());
-        this.trialPeriod = trialPeriod;
+        network.serve(
+                BucketSharers.HasKey.class,
+                asked -> standing == Standing.PROVED
+                        ? get(asked.key()).thenApply(Optional::isPresent)
+                        : failedFuture(unusable(fault)));
         this.listedAtNs = loop.nowNs();
         this.look = verifyLabel();
         finishRound();
@@ -102,7 +110,17 @@ public final class CheckedBucket implements Bucket {
 
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
-        return ifProved(() -> store.put(key, contents));
+        return ifProved(() -> key.startsWith(use.dataPrefix())
+                ? store.put(key, contents).thenCombine(renewLabelOnce(), (stored, renewed) -> stored)
+                : store.put(key, contents));
+    }
+
+    private CompletableFuture<Done> renewLabelOnce() {
+        if (renewal == null || renewal.isCompletedExceptionally()) {
+            renewal = orRetryLater(label.renew()
+                    .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE)));
+        }
+        return renewal;
     }
 
     @Override
@@ -118,7 +136,23 @@ public final class CheckedBucket implements Bucket {
     @Override
     public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
         return ifProved(() ->
-                store.page(prefix, startAfter, token).thenCombine(orRetryLater(verifyLabel()), (page, found) -> page));
+                store.page(prefix, startAfter, token).thenCombine(orRetryLater(requireLabel()), (page, found) -> page));
+    }
+
+    /** Another endpoint that has the label does not make up for one that has lost it, which may have been listed. */
+    private CompletableFuture<Done> requireLabel() {
+        return label.isPresent()
+                .exceptionally(error -> {
+                    if (Failure.of(error).isTransient()) {
+                        throw Failure.of(error);
+                    }
+                    return false;
+                })
+                .thenCompose(found -> found
+                        ? Done.now()
+                        : verifyLabel()
+                                .thenCompose(
+                                        key -> failedFuture(Failure.retryable("it lacked its label for a moment"))));
     }
 
     @Override
@@ -128,14 +162,14 @@ public final class CheckedBucket implements Bucket {
 
     private <T> CompletableFuture<T> ifProved(Supplier<CompletableFuture<T>> call) {
         return switch (standing) {
-            case PROVED -> call.get();
+            case PROVED -> endpoints.isAnyUsed() ? call.get() : failedFuture(unusable("no endpoint shows its label"));
             case UNKNOWN -> orRetryLater(look).thenCompose(found -> call.get());
             case REFUSED -> failedFuture(unusable(fault));
         };
     }
 
     /** An operator can put the bucket right, so no caller may take its state for final. */
-    private static CompletableFuture<String> orRetryLater(CompletableFuture<String> look) {
+    private static <T> CompletableFuture<T> orRetryLater(CompletableFuture<T> look) {
         return look.exceptionally(error -> {
             throw unusable(Failure.of(error).getMessage());
         });
@@ -146,19 +180,31 @@ public final class CheckedBucket implements Bucket {
     }
 
     private CompletableFuture<String> verifyLabel() {
-        return label.verify().whenComplete((key, error) -> {
-            if (error == null) {
-                standing = Standing.PROVED;
-            } else if (!Failure.of(error).isTransient()) {
-                if (standing == Standing.PROVED && nextRound != null) {
-                    // One stray refusal must not close the bucket for a whole period.
-                    nextRound.cancel();
-                    scheduleRound(UNPROVED_PERIOD);
-                }
-                standing = Standing.REFUSED;
-                setFault(Failure.of(error).getMessage());
-            }
-        });
+        return label.verify()
+                .thenCompose(key -> compareOnce().thenApply(same -> key))
+                .whenComplete((key, error) -> {
+                    if (error == null) {
+                        standing = Standing.PROVED;
+                        loop.detach(label.prepare());
+                    } else if (!Failure.of(error).isTransient()) {
+                        if (standing == Standing.PROVED && nextRound != null) {
+                            // One stray refusal must not close the bucket for a whole period.
+                            nextRound.cancel();
+                            scheduleRound(UNPROVED_PERIOD);
+                        }
+                        standing = Standing.REFUSED;
+                        setFault(Failure.of(error).getMessage());
+                    }
+                });
+    }
+
+    private CompletableFuture<?> compareOnce() {
+        return compared || label.isFirst()
+                ? Done.now()
+                : endpoints
+                        .requireOneBucket()
+                        .thenCompose(one -> sharers.requireSameBucket(true))
+                        .thenRun(() -> compared = true);
     }
 
     private void finishRound() {
@@ -167,8 +213,15 @@ public final class CheckedBucket implements Bucket {
                 done -> {
                     failing = false;
                     // A listing may have missed the label during the trial.
-                    setFault(isRefused() ? fault : "");
-                    scheduleRound(isRefused() ? UNPROVED_PERIOD : LABEL_PERIOD);
+                    setFault(
+                            isRefused()
+                                    ? fault
+                                    : endpoints
+                                            .refusal()
+                                            .map(Failure::getMessage)
+                                            .orElse(""));
+                    scheduleRound(
+                            isRefused() ? UNPROVED_PERIOD : endpoints.areAllUsed() ? LABEL_PERIOD : FAULTY_PERIOD);
                 },
                 failure -> {
                     failingSinceNs = failing ? failingSinceNs : loop.nowNs();
@@ -189,18 +242,21 @@ public final class CheckedBucket implements Bucket {
     }
 
     private CompletableFuture<Done> tryIfDue(String labelKey) {
-        if (fault.isEmpty() && !failing && !loop.hasElapsed(triedAtNs, trialPeriod)) {
+        if (fault.isEmpty() && !failing && !loop.hasElapsed(triedAtNs, use.trialPeriod())) {
             return Done.now();
         }
         triedAtNs = loop.nowNs();
-        return trial.run().thenCompose(done -> store.isListed(labelKey)).thenApply(listed -> {
-            if (listed) {
-                listedAtNs = loop.nowNs();
-            } else if (loop.hasElapsed(listedAtNs, LISTING_PATIENCE)) {
-                throw Failure.invalid("its listings leave out " + labelKey + ", which a get finds");
-            }
-            return Done.DONE;
-        });
+        return trial.run()
+                .thenCompose(done -> sharers.requireSameBucket(false))
+                .thenCompose(done -> store.isListed(labelKey))
+                .thenApply(listed -> {
+                    if (listed) {
+                        listedAtNs = loop.nowNs();
+                    } else if (loop.hasElapsed(listedAtNs, LISTING_PATIENCE)) {
+                        throw Failure.invalid("its listings leave out " + labelKey + ", which a get finds");
+                    }
+                    return Done.DONE;
+                });
     }
 
     private void setFault(String now) {

@@ -15,6 +15,7 @@ final class EndpointSelector {
 
     private final int[] outstanding;
     private final boolean[] failed;
+    private final boolean[] barred;
     private final IntFunction<PeerHealth.Standing> standings;
     private Put lastPut = new Put("", 0, 0);
     private int turn;
@@ -22,8 +23,14 @@ final class EndpointSelector {
     EndpointSelector(int endpoints, int firstTurn, IntFunction<PeerHealth.Standing> standings) {
         outstanding = new int[endpoints];
         failed = new boolean[endpoints];
+        barred = new boolean[endpoints];
         this.standings = standings;
         turn = firstTurn;
+    }
+
+    /** One that is barred gets no call while any other is not, however badly that one does. */
+    void setBarred(int endpoint, boolean isBarred) {
+        barred[endpoint] = isBarred;
     }
 
     /** The least busy of the endpoints in best standing. Equals take turns. */
@@ -38,7 +45,8 @@ final class EndpointSelector {
 
     private int choose(IntPredicate preferred) {
         // One that refuses at once is never busy, so among suspects it must come last.
-        Comparator<Integer> rank = Comparator.<Integer, PeerHealth.Standing>comparing(standings::apply)
+        Comparator<Integer> rank = Comparator.<Integer, Boolean>comparing(endpoint -> barred[endpoint])
+                .thenComparing(standings::apply)
                 .thenComparing(endpoint -> failed[endpoint] && standings.apply(endpoint) == PeerHealth.Standing.SUSPECT)
                 .thenComparing(endpoint -> !preferred.test(endpoint))
                 .thenComparingInt(endpoint -> outstanding[endpoint]);
@@ -55,7 +63,7 @@ final class EndpointSelector {
 
     /** A PUT sent twice at once goes to one endpoint, which can then store it once. A later copy goes its own way. */
     int chooseForPut(String key, long nowNs) {
-        if (!key.equals(lastPut.key()) || nowNs - lastPut.atNs() > AT_ONCE_NS) {
+        if (!key.equals(lastPut.key()) || nowNs - lastPut.atNs() > AT_ONCE_NS || barred[lastPut.endpoint()]) {
             lastPut = new Put(key, choose(key), nowNs);
         }
         return lastPut.endpoint();

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,9 +143,13 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
+        return putAt(steering.chooseForPut(root + key, loop.nowNs()), key, contents);
+    }
+
+    private CompletableFuture<Done> putAt(int endpoint, String key, byte[] contents) {
         return call(
                 uploads,
-                steering.chooseForPut(root + key, loop.nowNs()),
+                endpoint,
                 s3 -> s3.putObject(
                                 put -> put.bucket(config.name())
                                         .key(root + key)
@@ -169,22 +174,26 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return fetch(key, null);
+        return fetch(steering.choose(root + key), key, null);
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
+        return fetch(steering.choose(root + key), key, offset, length);
+    }
+
+    private CompletableFuture<Optional<byte[]>> fetch(int endpoint, String key, long offset, int length) {
         if (offset < 0 || length < 1) {
             // S3 ignores a malformed range, and would send the whole object.
             return failedFuture(Failure.invalid("cannot read " + length + " bytes at offset " + offset));
         }
-        return fetch(key, "bytes=" + offset + "-" + (offset + length - 1));
+        return fetch(endpoint, key, "bytes=" + offset + "-" + (offset + length - 1));
     }
 
-    private CompletableFuture<Optional<byte[]>> fetch(String key, @Nullable String range) {
+    private CompletableFuture<Optional<byte[]>> fetch(int endpoint, String key, @Nullable String range) {
         return call(
                 general,
-                steering.choose(root + key),
+                endpoint,
                 s3 -> s3.getObject(
                                 get -> get.bucket(config.name()).key(root + key).range(range), new WholeBody())
                         .thenApply(Optional::of)
@@ -195,56 +204,85 @@ public final class S3Bucket implements Bucket, AutoCloseable {
 
     @Override
     public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
-        return call(s3 -> s3.listObjectsV2(list -> list.bucket(config.name())
-                        .prefix(root + prefix)
-                        .startAfter(startAfter.isEmpty() ? null : root + startAfter)
-                        .continuationToken(token))
-                .thenApply(page -> {
-                    if (page.isTruncated() == null) {
-                        throw Failure.unknown("the store answered a listing with something else");
-                    }
-                    String next = page.isTruncated() ? page.nextContinuationToken() : null;
-                    if (page.isTruncated() && (next == null || next.isEmpty() || next.equals(token))) {
-                        throw Failure.unknown("the store cut a listing short, with no token to go on from");
-                    }
-                    return new Listing(
-                            page.contents().stream()
-                                    .map(item -> new Item(item.key().substring(root.length()), item.size()))
-                                    .toList(),
-                            next);
-                }));
+        return pageAt(steering.choose(), prefix, startAfter, token);
+    }
+
+    private CompletableFuture<Listing> pageAt(int endpoint, String prefix, String startAfter, @Nullable String token) {
+        return call(
+                general,
+                endpoint,
+                s3 -> s3.listObjectsV2(list -> list.bucket(config.name())
+                                .prefix(root + prefix)
+                                .startAfter(startAfter.isEmpty() ? null : root + startAfter)
+                                .continuationToken(token))
+                        .thenApply(page -> {
+                            if (page.isTruncated() == null) {
+                                throw Failure.unknown("the store answered a listing with something else");
+                            }
+                            String next = page.isTruncated() ? page.nextContinuationToken() : null;
+                            if (page.isTruncated() && (next == null || next.isEmpty() || next.equals(token))) {
+                                throw Failure.unknown("the store cut a listing short, with no token to go on from");
+                            }
+                            return new Listing(
+                                    page.contents().stream()
+                                            .map(item -> new Item(item.key().substring(root.length()), item.size()))
+                                            .toList(),
+                                    next);
+                        }));
     }
 
     /** Without the right to ask, or in a store that cannot say, the answer to the last put decides. */
     @Override
     public CompletableFuture<Boolean> isVersioned() {
-        return call(s3 -> s3.getBucketVersioning(request -> request.bucket(config.name()))
-                .thenApply(versioning -> versioning.status() == BucketVersioningStatus.ENABLED)
-                .exceptionallyCompose(
-                        error -> S3Errors.classify("", S3Errors.unwrap(error)).isTransient()
-                                ? failedFuture(error)
-                                : CompletableFuture.completedFuture(lastPutMadeVersion)));
+        return call(
+                general,
+                steering.choose(),
+                s3 -> s3.getBucketVersioning(request -> request.bucket(config.name()))
+                        .thenApply(versioning -> versioning.status() == BucketVersioningStatus.ENABLED)
+                        .exceptionallyCompose(error ->
+                                S3Errors.classify("", S3Errors.unwrap(error)).isTransient()
+                                        ? failedFuture(error)
+                                        : CompletableFuture.completedFuture(lastPutMadeVersion)));
     }
 
     @Override
     public CompletableFuture<Done> delete(List<String> keys) {
+        return deleteAt(steering.choose(), keys);
+    }
+
+    private CompletableFuture<Done> deleteAt(int endpoint, List<String> keys) {
         if (keys.isEmpty()) {
             return Done.now();
         }
         List<ObjectIdentifier> objects = keys.stream()
                 .map(key -> ObjectIdentifier.builder().key(root + key).build())
                 .toList();
-        return call(s3 -> s3.deleteObjects(request -> request.bucket(config.name())
-                        .delete(delete -> delete.objects(objects).quiet(true)))
-                .thenApply(result -> {
-                    if (!result.errors().isEmpty()) {
-                        S3Error first = result.errors().getFirst();
-                        throw new Failure(
-                                "AccessDenied".equals(first.code()) ? Failure.Kind.DENIED : Failure.Kind.UNKNOWN,
-                                "the store kept " + first.key() + ": " + first.code());
-                    }
-                    return Done.DONE;
-                }));
+        return call(
+                general,
+                endpoint,
+                s3 -> s3.deleteObjects(request -> request.bucket(config.name())
+                                .delete(delete -> delete.objects(objects).quiet(true)))
+                        .thenApply(result -> {
+                            if (!result.errors().isEmpty()) {
+                                S3Error first = result.errors().getFirst();
+                                throw new Failure(
+                                        "AccessDenied".equals(first.code())
+                                                ? Failure.Kind.DENIED
+                                                : Failure.Kind.UNKNOWN,
+                                        "the store kept " + first.key() + ": " + first.code());
+                            }
+                            return Done.DONE;
+                        }));
+    }
+
+    @Override
+    public List<Endpoint> endpoints() {
+        return IntStream.range(0, config.endpoints().size())
+                .mapToObj(endpoint -> new Endpoint(
+                        config.endpoints().get(endpoint).toString(),
+                        new AtEndpoint(endpoint),
+                        used -> steering.setBarred(endpoint, !used)))
+                .toList();
     }
 
     private CompletableFuture<Done> headBucket(S3AsyncClient s3) {
@@ -262,10 +300,6 @@ public final class S3Bucket implements Bucket, AutoCloseable {
             }
             return Done.DONE;
         });
-    }
-
-    private <T> CompletableFuture<T> call(Function<S3AsyncClient, CompletableFuture<T>> request) {
-        return call(general, steering.choose(), request);
     }
 
     private <T> CompletableFuture<T> call(
@@ -315,6 +349,39 @@ public final class S3Bucket implements Bucket, AutoCloseable {
         if (!closed) {
             closed = true;
             Stream.of(general, uploads).distinct().forEach(CallPool::close);
+        }
+    }
+
+    private final class AtEndpoint implements Bucket {
+        private final int endpoint;
+
+        AtEndpoint(int endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        @Override
+        public CompletableFuture<Done> put(String key, byte[] contents) {
+            return putAt(endpoint, key, contents);
+        }
+
+        @Override
+        public CompletableFuture<Optional<byte[]>> get(String key) {
+            return fetch(endpoint, key, null);
+        }
+
+        @Override
+        public CompletableFuture<Optional<byte[]>> get(String key, long offset, int length) {
+            return fetch(endpoint, key, offset, length);
+        }
+
+        @Override
+        public CompletableFuture<Listing> page(String prefix, String startAfter, @Nullable String token) {
+            return pageAt(endpoint, prefix, startAfter, token);
+        }
+
+        @Override
+        public CompletableFuture<Done> delete(List<String> keys) {
+            return deleteAt(endpoint, keys);
         }
     }
 }

@@ -6,7 +6,7 @@
  * a {@code CallPool} with the AWS SDK as {@code S3Clients} set it up, and has {@code S3Errors} say what a failure means.
  *
  * <p>Nodes reach it through a {@link dev.shardlog.bucket.CheckedBucket}, which knows the cluster's bucket by its
- * {@code BucketLabel}, tests the store with a {@code BucketTrial}, and tells health what is wrong.
+ * {@code BucketLabel}, tells it from a copy through {@code ProvedEndpoints} and {@code BucketSharers}, tests the store with a {@code BucketTrial}, and tells health what is wrong.
  *
  * <p>{@link dev.shardlog.bucket.Impose} tells the bundled store to be as slow and unreliable as a remote one, and
  * {@code Holders} says which of its processes keep a key.

@@ -35,6 +35,12 @@ class EndpointSelectorTest {
     }
 
     @Test
+    void aBarredEndpointGetsNoCallHoweverBusyTheOthersAre() {
+        steering.setBarred(1, true);
+        assertThat(begin(6)).containsOnly(0, 2);
+    }
+
+    @Test
     void twinPutsShareAnEndpointAndALaterCopyDoesNot() {
         int first = steering.chooseForPut("a", 0);
         steering.began(first);

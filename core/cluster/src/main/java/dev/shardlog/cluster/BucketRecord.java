@@ -4,29 +4,36 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Register;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** What the metadata knows of a bucket: the id on its label, and what must be in it. */
+/** What the metadata knows of a bucket: the id on its label, who uses it, and what must be in it. */
 public final class BucketRecord implements Register {
     private final Metadata metadata;
     private final String key;
+    private final Predicate<Member> uses;
 
-    private BucketRecord(Metadata metadata, String key) {
+    private BucketRecord(Metadata metadata, String key, Predicate<Member> uses) {
+        this.uses = uses;
         this.metadata = metadata;
         this.key = key;
     }
 
     public static BucketRecord ofBackend(Metadata metadata, String backend) {
-        return new BucketRecord(metadata, "buckets/backends/" + backend);
+        return new BucketRecord(
+                metadata,
+                "buckets/backends/" + backend,
+                member -> member.backend().equals(backend));
     }
 
     public static BucketRecord ofSnapshots(Metadata metadata) {
-        return new BucketRecord(metadata, "buckets/snapshots");
+        return new BucketRecord(metadata, "buckets/snapshots", member -> member.role() == Role.INDEXER);
     }
 
     /** The segments of which a backend is known to have stored something. */
@@ -52,14 +59,27 @@ public final class BucketRecord implements Register {
     }
 
     @Override
-    public CompletableFuture<String> propose(String value) {
-        return metadata.commit(new Command.Put(Map.of(key, 0L), Map.of(key, value.getBytes(UTF_8)), List.of()))
+    public CompletableFuture<String> replace(@Nullable String old, String value) {
+        Optional<String> present = valueIn(metadata.state());
+        if (present.isPresent() && !present.get().equals(old)) {
+            return completedFuture(present.get());
+        }
+        return metadata.commit(Command.Put.replacing(metadata.state(), key, value.getBytes(UTF_8)))
                 .thenApply(state -> value)
                 .exceptionallyCompose(error -> {
                     Failure refusal = Failure.of(error);
-                    return read().thenApply(
-                                    winner -> winner.orElseThrow(() -> Failure.retryable(refusal.getMessage())));
+                    return read().thenApply(winner -> winner.filter(other -> !other.equals(old))
+                            .orElseThrow(() -> Failure.retryable(refusal.getMessage())));
                 });
+    }
+
+    /** The nodes that are up and use this bucket, but for one. */
+    public List<Address> usersBesides(String name) {
+        return metadata.state().members().values().stream()
+                .filter(member ->
+                        member.up() && uses.test(member) && !member.name().equals(name))
+                .map(Member::address)
+                .toList();
     }
 
     private Optional<String> valueIn(ClusterState state) {

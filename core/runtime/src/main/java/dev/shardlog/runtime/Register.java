@@ -2,12 +2,13 @@ package dev.shardlog.runtime;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A value that the whole cluster agrees on. It is written once. Calls fail only transiently. */
+/** A value that the whole cluster agrees on. Calls fail only transiently. */
 public interface Register {
-    /** Empty only if nothing had been written when the call began. */
+    /** It may be late, but is empty only if nothing had been written when the call began. */
     CompletableFuture<Optional<String>> read();
 
-    /** Writes the value unless there is one, and returns whichever is there then. */
-    CompletableFuture<String> propose(String value);
+    /** Writes the value if the present one is {@code old}, or null for none, and returns whichever is there then. */
+    CompletableFuture<String> replace(@Nullable String old, String value);
 }

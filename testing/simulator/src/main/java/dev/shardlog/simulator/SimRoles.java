@@ -3,12 +3,14 @@ package dev.shardlog.simulator;
 import dev.shardlog.broker.Broker;
 import dev.shardlog.broker.BrokerBackend;
 import dev.shardlog.broker.BrokerTuning;
+import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.coordinator.Coordinator;
 import dev.shardlog.gateway.Gateway;
 import dev.shardlog.indexer.Indexer;
@@ -102,21 +104,36 @@ final class SimRoles {
     }
 
     void startObjectLog(SimBucket bucket, String backend) {
+        BucketRecord record = BucketRecord.ofBackend(metadata, backend);
         CheckedBucket checked = new CheckedBucket(
                 node,
+                network,
                 bucket.view(node, backend.equals(SimCluster.OBJECTS) ? "" : backend + "/"),
                 presence,
-                BucketRecord.ofBackend(metadata, backend),
-                () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
-                ObjectLog.TRIAL_PERIOD);
+                new BucketUse(
+                        record,
+                        () -> record.usersBesides(node.name()),
+                        ObjectLog.DATA_PREFIX,
+                        () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
+                        ObjectLog.TRIAL_PERIOD));
         var _ = new ObjectLog(
                 node, network, checked, new BackendRegistry(metadata, backend), checked.presence(), OBJECT_LOG);
     }
 
     /** Each run draws the size of its buffers, so that two replicas never cut the log into the same pages. */
     void startIndexer(SimBucket bucket) {
+        BucketRecord record = BucketRecord.ofSnapshots(metadata);
         CheckedBucket checked = new CheckedBucket(
-                node, bucket.view(node), presence, BucketRecord.ofSnapshots(metadata), List::of, TRIAL_PERIOD);
+                node,
+                network,
+                bucket.view(node),
+                presence,
+                new BucketUse(
+                        record,
+                        () -> record.usersBesides(node.name()),
+                        SnapshotPointers.PREFIX,
+                        List::of,
+                        TRIAL_PERIOD));
         var _ = new Indexer(
                 node,
                 network,

@@ -119,7 +119,10 @@ class EndToEndTest {
         assertThat(cluster.isRunning()).isFalse();
         assertThat(fails("status")).contains("is not running");
 
-        assertThat(succeeds("up --shards 9")).contains("keeps the 'shards'", "is green");
+        Path other = Files.writeString(
+                dir.resolve("other.yaml"), "{endpoints: ['http://127.0.0.1:" + PORT + "'], region: r, name: other}");
+        assertThat(succeeds("up --shards 9 --bucket " + other))
+                .contains("keeps the 'shards'", "--bucket is not used: ", "object-log-1", "is green");
         assertThat(Path.of(manifest.node("indexer-1").data(), "state")).isNotEmptyDirectory();
         assertThat(succeeds("status")).contains(SHARDS + " on brokers");
         try (HttpApi api = new HttpApi(manifest.urls(), manifest.token())) {

@@ -110,6 +110,12 @@ public final class UpCommand extends CliCommand {
                         + stored.get(key));
             }
         });
+        List<String> elsewhere = outside == null ? List.of() : cluster.nodesNotOn(outside);
+        if (!elsewhere.isEmpty()) {
+            warn(
+                    "--bucket is not used: " + String.join(", ", elsewhere) + " in " + folder.dir
+                            + " go on with the bucket and the keys that their own files name. The runbook says how to move to another");
+        }
         if (node != null) {
             cluster.start(node);
             out.println(node + " is running.");

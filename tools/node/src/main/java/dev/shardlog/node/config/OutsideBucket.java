@@ -7,6 +7,7 @@ import dev.shardlog.node.config.NodeConfig.BucketPlace;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,11 @@ public record OutsideBucket(
 
     public static OutsideBucket read(Path file) {
         return YamlFiles.read(file, OutsideBucket.class);
+    }
+
+    /** Whether a node's files name this bucket, with these keys. */
+    public boolean is(BucketPlace named, BucketConfig.@Nullable Keys namedKeys) {
+        return place().equals(named) && Objects.equals(keys, namedKeys);
     }
 
     BucketPlace place() {

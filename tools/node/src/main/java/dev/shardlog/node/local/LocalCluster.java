@@ -23,6 +23,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -162,6 +163,22 @@ public final class LocalCluster {
     /** Starts one node on whatever its data folder holds, unless it runs, and returns when it listens. */
     public void start(String node) throws IOException, InterruptedException {
         awaitListening(launch(List.of(node)).node(node), System.nanoTime() + START_LIMIT.toNanos());
+    }
+
+    /** The indexers, and the services of the first object log, whose files name another bucket or other keys. */
+    public List<String> nodesNotOn(OutsideBucket bucket) throws IOException {
+        List<String> others = new ArrayList<>();
+        for (ClusterFile.Entry node : manifest().nodes()) {
+            Path file = Blueprint.configFile(dir, node.name());
+            NodeConfig config = NodeConfig.read(file);
+            if ((config.role() == Role.INDEXER || ClusterOptions.OBJECTS.equals(config.backend()))
+                    && !bucket.is(
+                            config.bucket(),
+                            Secrets.read(file.resolveSibling(config.secrets())).bucket())) {
+                others.add(node.name());
+            }
+        }
+        return others;
     }
 
     /** Adds a node on the next free ports, starts it, and returns its name once it has joined. */

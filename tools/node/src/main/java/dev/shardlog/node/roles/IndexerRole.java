@@ -1,9 +1,11 @@
 package dev.shardlog.node.roles;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BucketRecord;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.SnapshotPointers;
 import dev.shardlog.indexer.IndexFolders;
 import dev.shardlog.indexer.Indexer;
 import dev.shardlog.indexer.IndexerTuning;
@@ -41,15 +43,20 @@ final class IndexerRole {
 
     /** The key of a snapshot's pointer in the metadata is also the folder of its objects. */
     private static CheckedBucket checkedBucket(Host host) {
+        BucketRecord record = BucketRecord.ofSnapshots(host.metadata());
         return new CheckedBucket(
                 host.loop(),
+                host.network(),
                 host.bucket(),
                 host.presence(),
-                BucketRecord.ofSnapshots(host.metadata()),
-                () -> host.metadata().state().values("snapshots/").keySet().stream()
-                        .map(pointer -> pointer + "/")
-                        .toList(),
-                TRIAL_PERIOD);
+                new BucketUse(
+                        record,
+                        () -> record.usersBesides(host.presence().name()),
+                        SnapshotPointers.PREFIX,
+                        () -> host.metadata().state().values(SnapshotPointers.PREFIX).keySet().stream()
+                                .map(pointer -> pointer + "/")
+                                .toList(),
+                        TRIAL_PERIOD));
     }
 
     static void start(Node node, Host host) {

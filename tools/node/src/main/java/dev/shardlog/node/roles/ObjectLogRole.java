@@ -2,6 +2,7 @@ package dev.shardlog.node.roles;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.shardlog.bucket.BucketUse;
 import dev.shardlog.bucket.CheckedBucket;
 import dev.shardlog.cluster.BackendRegistry;
 import dev.shardlog.cluster.BucketRecord;
@@ -19,13 +20,18 @@ final class ObjectLogRole {
         String backend = requireNonNull(node.config().backend());
         host.build(() -> {
             Metadata metadata = host.metadata();
+            BucketRecord record = BucketRecord.ofBackend(metadata, backend);
             CheckedBucket bucket = new CheckedBucket(
                     host.loop(),
+                    host.network(),
                     host.bucket(),
                     host.presence(),
-                    BucketRecord.ofBackend(metadata, backend),
-                    () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
-                    ObjectLog.TRIAL_PERIOD);
+                    new BucketUse(
+                            record,
+                            () -> record.usersBesides(node.config().name()),
+                            ObjectLog.DATA_PREFIX,
+                            () -> ObjectLog.tracesOf(BucketRecord.storedSegments(metadata.state(), backend)),
+                            ObjectLog.TRIAL_PERIOD));
             return new ObjectLog(
                     host.loop(),
                     host.network(),

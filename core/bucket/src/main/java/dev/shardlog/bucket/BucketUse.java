@@ -1,0 +1,23 @@
+package dev.shardlog.bucket;
+
+import dev.shardlog.runtime.Address;
+import dev.shardlog.runtime.Register;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * What a node uses a bucket for, and with whom.
+ *
+ * @param record holds the id of the label
+ * @param sharers the other nodes that are up, and must be on the same bucket
+ * @param dataPrefix starts the keys that could not be made again if they went to another bucket
+ * @param expected prefixes of which one must have a key, if there are any, for a bucket to get its first label
+ * @param trialPeriod the time between trials, each of which costs a few small requests
+ */
+public record BucketUse(
+        Register record,
+        Supplier<List<Address>> sharers,
+        String dataPrefix,
+        Supplier<List<String>> expected,
+        Duration trialPeriod) {}
