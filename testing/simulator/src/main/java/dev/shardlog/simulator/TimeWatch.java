@@ -46,7 +46,11 @@ final class TimeWatch implements Consumer<ClusterState> {
                     "no end is dated ahead",
                     shard.number(),
                     segment.start());
-            kept.put(segment.id(), trimmed.getOrDefault(segment.id(), now));
+            // One that ended before the watch began, and so before any fault, has a true date.
+            boolean isFirstLook = !linkedMicros.containsKey(shard.number());
+            kept.put(
+                    segment.id(),
+                    trimmed.getOrDefault(segment.id(), end != null && isFirstLook ? end.atMicros() : now));
             trimmed.remove(segment.id());
         }
         History.check(
