@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Bytes;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.SimBucket.Verb;
 import dev.shardlog.testkit.TestAppender;
@@ -103,6 +104,25 @@ class DamageTest {
 
         bucket.damage(scene.shared().getFirst(), Table.bytesFor(1) + 6);
         scene.assertHolds(appender, 1);
+    }
+
+    @Test
+    @KnownBug(id = "wrong-14", failsWith = "a block that nobody sent")
+    void aRecordThatFitsTheRestOfItsRunIsNoBlockEither() {
+        int posingBytes = 256; // One bit of the size.
+        Block posing = Block.of(appender.segment(), 1, 1, new byte[posingBytes - Block.HEADER_BYTES]);
+        ByteBuffer record = ByteBuffer.allocate(100 + posingBytes).position(100);
+        posing.copyTo(record);
+        appender.append(2, record.array());
+        scene.until("confirmation", appender::allDurable);
+        scene.pass(100);
+        scene.services.restart("log-0");
+        scene.shared().forEach(key -> bucket.damage(key, Table.bytesFor(1) + 6));
+        scene.pass(100);
+
+        List<Block> read =
+                scene.world.await(scene.loglet(appender).read(1, 2, 1 << 20).exceptionally(damaged -> List.of()));
+        assertThat(read).as("a block that nobody sent").noneMatch(block -> block.offset() == posing.offset());
     }
 
     @Test

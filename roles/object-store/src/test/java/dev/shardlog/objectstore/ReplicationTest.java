@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +53,22 @@ class ReplicationTest {
         world.await(store.put(0, "a", 10));
         assertThat(get(1, "a")).contains(10);
         assertThat(Duration.ofNanos(world.nowNs() - startNs)).isLessThan(Duration.ofMillis(20));
+    }
+
+    @Test
+    @KnownBug(id = "crash-7", failsWith = "the keys in memory")
+    void deletedKeysDoNotPileUpInMemoryWhileANodeIsDown() {
+        store.hosts[2].kill();
+        int deleted = 20_000;
+        for (int from = 0; from < deleted; from += 1000) {
+            world.await(store.delete(
+                    0,
+                    IntStream.range(from, from + 1000)
+                            .mapToObj(key -> "k" + key)
+                            .toList()));
+        }
+        world.runFor(Duration.ofMinutes(5));
+        assertThat(store.nodes[0].local().size()).as("the keys in memory").isLessThan(deleted / 2);
     }
 
     @Test
