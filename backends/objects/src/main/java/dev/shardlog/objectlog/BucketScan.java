@@ -56,6 +56,9 @@ final class BucketScan {
     /** Whether each unlisted object exists, as asked after the fence. One that lands later was never confirmed. */
     private final Map<Long, Boolean> sinceFence = new HashMap<>();
 
+    /** How far the incarnation said that its segments were stored, as asked after the fence. */
+    private Map<SegmentId, Long> vouched = Map.of();
+
     private @Nullable CompletableFuture<?> recovery;
     private long usedAtNs;
 
@@ -152,7 +155,9 @@ final class BucketScan {
     /** Fences the incarnation and finds its objects, once for all its segments. */
     CompletableFuture<Long> recoverTail(SegmentId segment) {
         if (recovery == null || recovery.isCompletedExceptionally()) {
-            recovery = recover(fences.raise(catalog.incarnation()));
+            CompletableFuture<Done> fenced = fences.raise(catalog.incarnation());
+            recovery = recover(fenced)
+                    .thenAcceptBoth(fenced.thenCompose(done -> registry.vouched()), (done, tails) -> vouched = tails);
         }
         return recovery.thenCompose(done -> mayHideTail(segment).isEmpty() ? Done.now() : rereading.run())
                 .thenCompose(
@@ -179,7 +184,9 @@ final class BucketScan {
 
     /** What later objects or the metadata say that a segment has reached. */
     private long leastTail(SegmentId segment) {
-        return Math.max(catalog.extents(segment).confirmed(), watermark.get().tail(segment, catalog.spans(segment)));
+        return Math.max(
+                Math.max(catalog.extents(segment).confirmed(), vouched.getOrDefault(segment, 0L)),
+                watermark.get().tail(segment, catalog.spans(segment)));
     }
 
     /** Describes an unreadable object that may hold blocks beyond those found. */

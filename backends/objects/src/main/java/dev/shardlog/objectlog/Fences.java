@@ -2,8 +2,10 @@ package dev.shardlog.objectlog;
 
 import dev.shardlog.bucket.Bucket;
 import dev.shardlog.loglet.Registry;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,10 +35,15 @@ final class Fences {
                 .thenCombine(registry.fence(incarnation), (one, other) -> Done.DONE);
     }
 
-    /** Asks the registry, which is quick and free, and the store as well when the registry is slow or down. */
-    CompletableFuture<Boolean> check(long incarnation) {
+    /**
+     * Asks the registry, which is quick and free, and the store as well when the registry is slow or down.
+     *
+     * @param tails what would be confirmed, which the registry is told meanwhile
+     */
+    CompletableFuture<Boolean> check(long incarnation, Map<SegmentId, Long> tails) {
         CompletableFuture<Boolean> answer = new CompletableFuture<>();
-        CompletableFuture<Boolean> fromRegistry = registry.isFenced(incarnation);
+        CompletableFuture<Boolean> fromRegistry = (tails.isEmpty() ? Done.now() : registry.vouch(tails))
+                .thenCombine(registry.isFenced(incarnation), (heard, fenced) -> fenced);
         Runnable askStore = () -> loop.when(
                 bucket.get(Keys.fence(incarnation)),
                 fence -> answer.complete(fence.isPresent()),

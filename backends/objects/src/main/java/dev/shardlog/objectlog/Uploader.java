@@ -1,6 +1,7 @@
 package dev.shardlog.objectlog;
 
 import dev.shardlog.loglet.Block;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -9,8 +10,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ final class Uploader {
 
     private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
     private static final int MAX_UPLOADS = 128;
-    private static final int MAX_COPIES = 3;
+    private static final int MAX_COPIES = 4;
     private static final Duration STALL = Duration.ofSeconds(3);
     private static final long MAX_BACKOFF_NS = 250_000_000;
 
@@ -255,7 +258,7 @@ final class Uploader {
                     if (nextSequence - table.sequence() > Watermark.STRAGGLERS) {
                         throw Failure.retryable("an upload took so long that a scan may not look for it");
                     }
-                    return fences.check(catalog.incarnation());
+                    return fences.check(catalog.incarnation(), tailsWith(cargo));
                 });
         loop.when(
                 fenced,
@@ -272,6 +275,16 @@ final class Uploader {
                     }
                     cargo.forEach(UploadBatch::copyFailed);
                 });
+    }
+
+    private static Map<SegmentId, Long> tailsWith(List<UploadBatch> uploaded) {
+        Map<SegmentId, Long> tails = new LinkedHashMap<>();
+        for (UploadBatch batch : uploaded) {
+            for (UploadBatch.Part part : batch.wanted()) {
+                tails.put(part.segment().id(), part.segment().uploaded(part.offset(), part.next()));
+            }
+        }
+        return tails;
     }
 
     /** Puts the same key several times at once. The first success counts, and only one object is left stored. */

@@ -2,19 +2,16 @@ package dev.shardlog.objectlog;
 
 import dev.shardlog.loglet.Block;
 import dev.shardlog.loglet.SegmentId;
-import java.util.HashMap;
-import java.util.Map;
 
 /** A segment as the incarnation that holds it sees it. */
 final class UploadingSegment {
     private final SegmentId id;
 
-    /** Stored runs that wait for an earlier one: the offset of each, and the offset after it. */
-    private final Map<Long, Long> ahead = new HashMap<>();
+    private final Prefix uploaded = new Prefix();
+    private final Prefix confirmed = new Prefix();
 
     private long accepted;
     private long sent;
-    private long confirmed;
     private int runs;
     private long firstWindow = Long.MAX_VALUE;
     private boolean sealed;
@@ -33,7 +30,7 @@ final class UploadingSegment {
     }
 
     long confirmed() {
-        return confirmed;
+        return confirmed.end();
     }
 
     int runs() {
@@ -65,21 +62,23 @@ final class UploadingSegment {
         return first;
     }
 
+    /** Notes that a run is in an object that a sealer would find, and returns how far the segment is in such objects. */
+    long uploaded(long offset, long next) {
+        uploaded.add(offset, next);
+        return uploaded.end();
+    }
+
     /** Notes, once, that a run is in an object that has passed the fence check. */
     void stored(long offset, long next) {
         if (sealed) {
             return;
         }
         runs++;
-        ahead.put(offset, next);
-        for (Long end = ahead.remove(confirmed); end != null; end = ahead.remove(confirmed)) {
-            confirmed = end;
-        }
+        confirmed.add(offset, next);
     }
 
     /** Freezes the confirmed tail, which excludes whatever is in flight. */
     void seal() {
         sealed = true;
-        ahead.clear();
     }
 }

@@ -163,6 +163,24 @@ public final class BackendRegistry implements Registry {
     }
 
     @Override
+    public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
+        return metadata.askMembers(new StoredTails.Vouch(StoredTails.encode(tails)))
+                .thenApply(heard -> Done.DONE);
+    }
+
+    /** A member forgets a tail once it is recorded, so the state is read second. */
+    @Override
+    public CompletableFuture<Map<SegmentId, Long>> vouched() {
+        return metadata.askMembers(new StoredTails.Ask())
+                .thenCompose(answers -> metadata.sync().thenApply(state -> {
+                    Map<SegmentId, Long> tails = StoredTails.recordedIn(state);
+                    answers.forEach(heard ->
+                            StoredTails.decode(heard.tails()).forEach((id, tail) -> tails.merge(id, tail, Math::max)));
+                    return tails;
+                }));
+    }
+
+    @Override
     public byte[] note(long incarnation) {
         Stored stored = metadata.state().values().get(noteKey(incarnation));
         return stored == null ? new byte[0] : stored.bytes();

@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Futures;
 import dev.shardlog.runtime.Hedge;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -83,6 +84,29 @@ final class MemberSeeker {
     /** Like {@link #call}, but through this node's own choice of member. */
     <R> CompletableFuture<Served<R>> callAny(Request<R> request, Duration limit) {
         return seek(requests, members, request, timings.election(), limit);
+    }
+
+    /** See {@link Metadata#askMembers}. */
+    <R> CompletableFuture<List<R>> callAll(Request<R> request) {
+        CompletableFuture<List<R>> result = new CompletableFuture<>();
+        List<R> answers = new ArrayList<>();
+        int majority = members.size() / 2 + 1;
+        List<CompletableFuture<Boolean>> calls = members.stream()
+                .map(member -> network.call(
+                                member, request, timings.metadataCall().dividedBy(4))
+                        .thenApply(answer -> {
+                            answers.add(answer);
+                            return answers.size() == majority && result.complete(List.copyOf(answers));
+                        }))
+                .toList();
+        loop.after(Futures.all(calls), () -> {
+            if (answers.isEmpty()) {
+                result.completeExceptionally(Failure.unknown("no metadata member has answered"));
+            } else {
+                result.complete(answers);
+            }
+        });
+        return result;
     }
 
     /** A long poll, for any member. */

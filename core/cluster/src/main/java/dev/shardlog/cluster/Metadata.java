@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.runtime.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,12 @@ public interface Metadata {
 
     /** What each running node last said of itself, by name. */
     CompletableFuture<Map<String, Condition>> conditions();
+
+    /**
+     * Sends a request to every member. It gives the answers once a majority has answered, or all that will, and fails
+     * transiently if none does. It needs no leader.
+     */
+    <R> CompletableFuture<List<R>> askMembers(Request<R> request);
 
     /** The address of the metadata member of this name. It needs no leader, and no copy of the state. */
     default CompletableFuture<Optional<Address>> locate(String member) {

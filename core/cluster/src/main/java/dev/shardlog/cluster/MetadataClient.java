@@ -199,6 +199,11 @@ public final class MetadataClient implements Metadata {
         return seeker.call(new ListConditions(), timings.metadataCall()).thenApply(Served::answer);
     }
 
+    @Override
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
+        return seeker.callAll(request);
+    }
+
     /** What each member that is not at work waits for, in words for an operator. It needs no leader, and never fails. */
     public CompletableFuture<Map<Address, String>> waitingFor() {
         return askAll(new AskWaitingFor(), reason -> reason, "it does not answer")

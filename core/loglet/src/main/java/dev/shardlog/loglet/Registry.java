@@ -4,6 +4,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Done;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -84,6 +85,15 @@ public interface Registry {
 
     /** Sees every fence stored before this call began, or fails transiently. Calls are batched. */
     CompletableFuture<Boolean> isFenced(long incarnation);
+
+    /**
+     * Tells the cluster how far open segments are stored, so that it knows even if the store forgets and this node dies.
+     * It completes without waiting for a disk, or fails transiently.
+     */
+    CompletableFuture<Done> vouch(Map<SegmentId, Long> tails);
+
+    /** The furthest tails that were {@linkplain #vouch vouched for} before this call began, or a transient failure. */
+    CompletableFuture<Map<SegmentId, Long>> vouched();
 
     /** What the backend has recorded about a run of a server, in a format of its own; no bytes if nothing. */
     byte[] note(long incarnation);

@@ -37,6 +37,11 @@ public final class Page {
         return batches.isEmpty();
     }
 
+    /** The epoch in which its last write was logged; 0 if it is empty, or comes from a drain's copy. */
+    public int epoch() {
+        return isEmpty() ? 0 : batches.getLast().block().segment().epoch();
+    }
+
     List<Batch> batches() {
         return batches;
     }

@@ -207,6 +207,11 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     }
 
     @Override
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
+        return CompletableFuture.failedFuture(Failure.unknown("it has no members"));
+    }
+
+    @Override
     public boolean knowsTime() {
         return true;
     }

@@ -251,6 +251,12 @@ final class HostedPartition {
         return stored && open.lag().hasCaughtUp() && lineageOf(open) == Lineage.SETTLED;
     }
 
+    long applied(int shard) {
+        return replica == null || !partition.has(shard)
+                ? 0
+                : replica.applied()[partition.shards().indexOf(shard)];
+    }
+
     boolean isBehind() {
         return replica != null && replica.lag().isBehind();
     }

@@ -133,6 +133,14 @@ final class HostedPartitions {
                 .orElseThrow(() -> Failure.retryable(around.name() + " does not hold shard " + shard));
     }
 
+    /** The furthest that any open copy has come in a shard. */
+    long applied(int shard) {
+        return hosted.values().stream()
+                .mapToLong(copy -> copy.applied(shard))
+                .max()
+                .orElse(0);
+    }
+
     /** Tells cleanup what no partition here needs, even if this node loses its disk. */
     private void pass() {
         ClusterState state = around.metadata().state();

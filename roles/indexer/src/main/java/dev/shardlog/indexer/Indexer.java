@@ -11,6 +11,7 @@ import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.RejectionMessages;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
+import dev.shardlog.reader.AskApplied;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
@@ -100,6 +101,7 @@ public final class Indexer {
                 IndexerMessages.SearchPartitions.class,
                 search -> searches.search(search, () -> searchable(search.targets(), search.evenIfLagging()))
                         .thenApply(parts -> unlessDropped(search.search(), parts)));
+        network.serve(AskApplied.class, asked -> CompletableFuture.completedFuture(hosted.applied(asked.shard())));
         network.serve(IndexerMessages.GetOutcomes.class, this::outcomes);
         network.serve(
                 IndexerMessages.HoldShard.class,

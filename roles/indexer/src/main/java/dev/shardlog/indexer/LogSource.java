@@ -19,16 +19,17 @@ public interface LogSource {
      * The records from where a read began up to {@code next}, to be decoded off the loop.
      *
      * @param bytes how much of the stored log it keeps in memory
+     * @param epoch that in which the last of them was logged, or a later one; 0 if that is not known
      */
-    record Slice(long next, Supplier<List<LogRecord>> records, long bytes) {
+    record Slice(long next, Supplier<List<LogRecord>> records, long bytes, int epoch) {
         public Slice(long next, Supplier<List<LogRecord>> records) {
-            this(next, records, 0);
+            this(next, records, 0, 0);
         }
 
         /** Earlier releases logged entries of any number of writes, and decoding multiplies the size of small ones. */
         static Slice of(Page page) {
             int count = (int) Math.min(page.next() - page.from(), Limits.REQUEST_WRITES);
-            return new Slice(page.from() + count, () -> page.records(count), page.bytes());
+            return new Slice(page.from() + count, () -> page.records(count), page.bytes(), page.epoch());
         }
     }
 

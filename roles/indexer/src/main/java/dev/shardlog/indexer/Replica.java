@@ -106,7 +106,7 @@ final class Replica implements LocalCopy {
         this.jobs = new SegmentJobs(around, this, applier, lanes.jobs(), bufferBytes);
         this.feeds = new Feeds(
                 loop,
-                around.log(),
+                new UnbrokenLog(loop, around.log(), around.metadata(), partition.shards(), applied),
                 partition.shards(),
                 bufferBytes,
                 applySoon::request,

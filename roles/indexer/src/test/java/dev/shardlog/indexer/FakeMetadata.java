@@ -7,8 +7,10 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -68,6 +70,11 @@ final class FakeMetadata implements Metadata {
     @Override
     public long nowMicros() {
         return node.wallMicros();
+    }
+
+    @Override
+    public <R> CompletableFuture<List<R>> askMembers(Request<R> request) {
+        return CompletableFuture.failedFuture(Failure.unknown("it has no members"));
     }
 
     @Override

@@ -27,7 +27,7 @@ class FeedsTest implements LogSource {
 
     @Override
     public CompletableFuture<Slice> read(int shard, long from, int maxBytes) {
-        return node.sleep(Duration.ofMillis(1)).thenApply(done -> new Slice(from + 1, List::of, BLOCK_BYTES));
+        return node.sleep(Duration.ofMillis(1)).thenApply(done -> new Slice(from + 1, List::of, BLOCK_BYTES, 0));
     }
 
     @Override

@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -103,6 +104,11 @@ public final class MetadataMember {
         openGate();
         serveMembers();
         serveNodes();
+        var _ = new TailWitness(
+                loop,
+                network,
+                feed::state,
+                () -> leads() ? Optional.of(command -> running().consensus().commit(command, null)) : Optional.empty());
     }
 
     /**

@@ -6,6 +6,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.ShardLog;
+import dev.shardlog.reader.AskApplied;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -19,10 +20,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
- * Looks for anyone who has seen a shard's log go further than a takeover has found it. That can be so only after two
- * holders of its open segment were declared lost, and the shard then waits rather than give a position twice.
+ * Looks for anyone who has seen a shard's log go further than a takeover has found it. That can be so after two
+ * holders of its open segment were declared lost, or when the tail had to be found in a bucket. The shard then waits rather
+ * than give a position twice.
  */
 final class Sightings {
     /** Someone has seen the positions below {@code next}. */
@@ -32,9 +36,13 @@ final class Sightings {
     @WireName("writer.last-released")
     record LastReleased(int shard) implements Request<Long> {}
 
+    private static final Comparator<Sighting> BY_REACH = Comparator.comparingLong(Sighting::next);
+    private static final String ACKNOWLEDGED = " has acknowledged them";
+
     private final Loop loop;
     private final Network network;
     private final Map<Integer, Long> released = new HashMap<>();
+    private final Map<Integer, Sighting> furthestHeard = new HashMap<>();
 
     Sightings(Loop loop, Network network, OwnedShards shards) {
         this.loop = loop;
@@ -51,29 +59,72 @@ final class Sightings {
         released.put(shard, tail);
     }
 
-    /** Succeeds if nobody has seen position {@code end}. Otherwise it says what the shard waits for. */
+    /** Whether the run of the service that confirmed a shard's last writes is over, so that only its bucket had them. */
+    static boolean isTailFromBucket(ClusterState state, int shard) {
+        return state.shard(shard).chain().unended().stream()
+                .filter(segment -> state.backend(segment.backend()).servedBy() == Role.OBJECT_LOG)
+                .flatMap(segment -> segment.placement().holders().stream())
+                .anyMatch(holder -> {
+                    Member service = state.members().get(holder.name());
+                    return service == null
+                            || !service.up()
+                            || service.incarnation() != holder.incarnation()
+                            || state.fences().contains(holder.incarnation());
+                });
+    }
+
+    /** After two brokers were lost: succeeds if nobody has seen position {@code end}. Otherwise it says what the shard waits for. */
     CompletableFuture<Done> requireNoneFrom(long end, OwnedShard owned, ClusterState state) {
         if (!loop.hasElapsed(owned.doubtedSince(loop.nowNs()), loop.timings().readersGrace())) {
             throw Failure.retryable("its readers to show how far they have read, since two of its brokers are lost");
         }
+        List<CompletableFuture<Sighting>> asked = askConsumers(owned.number, state);
+        asked.addFirst(completedFuture(new Sighting(owned.furthestRead, "a reader has passed them")));
+        state.members(Role.WRITER).forEach(writer -> asked.add(ask(writer, owned.number)));
+        return judge(asked, end, "the disk of a lost broker");
+    }
+
+    /** The same for a tail from a bucket. That is part of every failover, so it hears only those who answer at once. */
+    CompletableFuture<Done> requireNoneBeyondBucket(long end, int shard, ClusterState state) {
+        List<CompletableFuture<Sighting>> asked = askConsumers(shard, state);
+        state.members(Role.WRITER).stream()
+                .filter(Member::up)
+                .forEach(writer -> asked.add(askBriefly(writer, new LastReleased(shard), ACKNOWLEDGED)));
+        // One that has been heard need not answer in time again.
+        asked.replaceAll(sighting ->
+                sighting.thenApply(seen -> furthestHeard.merge(shard, seen, BinaryOperator.maxBy(BY_REACH))));
+        return judge(asked, end, "an object that its bucket lacks");
+    }
+
+    private List<CompletableFuture<Sighting>> askConsumers(int shard, ClusterState state) {
         List<CompletableFuture<Sighting>> asked = new ArrayList<>();
-        asked.add(completedFuture(new Sighting(owned.furthestRead, "a reader has passed them")));
         state.consumers()
                 .forEach((name, consumer) -> asked.add(completedFuture(new Sighting(
-                        consumer.positions().getOrDefault(owned.number, 0L), name + " has committed past them"))));
-        state.members(Role.WRITER).forEach(writer -> asked.add(ask(writer, owned.number)));
+                        consumer.positions().getOrDefault(shard, 0L), name + " has committed past them"))));
+        state.layout().replicasOf(shard).stream()
+                .flatMap(name -> Stream.ofNullable(state.members().get(name)))
+                .forEach(indexer -> asked.add(askBriefly(indexer, new AskApplied(shard), " has applied them")));
+        return asked;
+    }
+
+    private static CompletableFuture<Done> judge(List<CompletableFuture<Sighting>> asked, long end, String missing) {
         return Futures.all(asked).thenApply(sightings -> {
-            Sighting furthest = sightings.stream()
-                    .max(Comparator.comparingLong(Sighting::next))
-                    .orElseThrow();
-            if (furthest.next() > end) {
-                throw new Failure(
-                        Failure.Kind.INTERNAL,
-                        "the disk of a lost broker: positions " + end + "-" + (furthest.next() - 1)
-                                + " are gone without it, and " + furthest.how());
-            }
+            sightings.stream()
+                    .max(BY_REACH)
+                    .filter(furthest -> furthest.next() > end)
+                    .ifPresent(furthest -> {
+                        throw new Failure(
+                                Failure.Kind.INTERNAL,
+                                missing + ": positions " + end + "-" + (furthest.next() - 1)
+                                        + " are gone without it, and " + furthest.how());
+                    });
             return Done.DONE;
         });
+    }
+
+    private CompletableFuture<Sighting> askBriefly(Member node, Request<Long> request, String how) {
+        return network.call(node.address(), request, loop.timings().metadataHedge())
+                .handle((next, silence) -> new Sighting(silence == null ? next : 0, node.name() + how));
     }
 
     /** One that is judged down may only be cut off from the metadata, so it is asked too, but not waited for. */
@@ -86,7 +137,7 @@ final class Sightings {
                     if (silence != null && writer.up()) {
                         throw Failure.retryable(writer.name() + " to say which of its writes it has acknowledged");
                     }
-                    return new Sighting(silence == null ? tail : 0, writer.name() + " has acknowledged them");
+                    return new Sighting(silence == null ? tail : 0, writer.name() + ACKNOWLEDGED);
                 });
     }
 }

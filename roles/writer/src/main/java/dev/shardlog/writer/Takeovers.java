@@ -99,7 +99,11 @@ final class Takeovers {
                                 ? sightings
                                         .requireNoneFrom(found.end(), owned, metadata.state())
                                         .thenApply(none -> found)
-                                : completedFuture(found)),
+                                : Sightings.isTailFromBucket(metadata.state(), owned.number)
+                                        ? sightings
+                                                .requireNoneBeyondBucket(found.end(), owned.number, metadata.state())
+                                                .thenApply(none -> found)
+                                        : completedFuture(found)),
                 found -> resume(owned, found),
                 failure -> {
                     LOG.debug("shard {} waits: {}", owned.number, failure.getMessage());

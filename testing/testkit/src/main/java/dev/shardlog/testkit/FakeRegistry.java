@@ -42,6 +42,7 @@ public final class FakeRegistry {
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Set<Long> fences = new HashSet<>();
     private final Map<Long, byte[]> notes = new HashMap<>();
+    private final Map<SegmentId, Long> vouched = new HashMap<>();
     private final Set<String> cutOff = new HashSet<>();
     private final List<View> views = new ArrayList<>();
     private Snapshot latest = new Snapshot(0, List.of(), new TreeMap<>(), Map.of());
@@ -260,6 +261,19 @@ public final class FakeRegistry {
         @Override
         public CompletableFuture<Boolean> isFenced(long incarnation) {
             return call(() -> fences.contains(incarnation));
+        }
+
+        @Override
+        public CompletableFuture<Done> vouch(Map<SegmentId, Long> tails) {
+            return call(() -> {
+                tails.forEach((segment, tail) -> vouched.merge(segment, tail, Math::max));
+                return Done.DONE;
+            });
+        }
+
+        @Override
+        public CompletableFuture<Map<SegmentId, Long>> vouched() {
+            return call(() -> Map.copyOf(vouched));
         }
 
         @Override
