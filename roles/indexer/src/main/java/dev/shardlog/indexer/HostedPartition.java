@@ -35,6 +35,7 @@ final class HostedPartition {
     private final SnapshotScrubber scrubber;
 
     private @Nullable Replica replica;
+    private @Nullable SegmentScrubber segments;
     private long[] openedAt = {};
     private String opening = "opening its files";
     private long rejections;
@@ -116,7 +117,8 @@ final class HostedPartition {
                                     opened.applier(),
                                     bufferBytes,
                                     this::ended);
-                            new SegmentScrubber(around.loop(), around.chores(), replica).start();
+                            segments = new SegmentScrubber(around.loop(), around.chores(), replica);
+ segments.start();
                             // With a copy lost, the next loss may need the snapshot. New copies are too many to read it
                             // each.
                             if (recovery.wasReplacedByPeer()
@@ -145,6 +147,7 @@ final class HostedPartition {
     private void close(String why, Recovery.Local local) {
         Replica ended = requireNonNull(replica);
         replica = null;
+        requireNonNull(segments).stop();
         opening = why;
         Loop loop = around.loop();
         loop.detach(ended.close().thenCompose(closed -> loop.sleep(RETRY_PAUSE)).thenRun(() -> open(local)));

@@ -25,6 +25,9 @@ final class SegmentJobs {
     /** About a quarter of a second's work. */
     private static final long BYTES_PER_LANE = 2 << 20;
 
+    /** What so much usual text counts as. With less room, fewer lanes work, and segments stay large. */
+    private static final long HEAP_PER_LANE = 24 * BYTES_PER_LANE;
+
     /** A job with more fields has the node to itself. */
     private static final long WIDE_FIELDS = 8_000;
 
@@ -134,13 +137,16 @@ final class SegmentJobs {
                 Math.ceilDiv(bytes, BYTES_PER_LANE), 1, lanes.refresh().size());
         List<SegmentJob> jobs = new ArrayList<>();
         long width = 0;
-        while (jobs.size() < count && width < WIDE_FIELDS) {
-            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count));
+        long room = store.batchBytes();
+        long share = Math.max(room / count, Math.min(room, HEAP_PER_LANE));
+        while (jobs.size() < count && width < WIDE_FIELDS && room > 0) {
+            SegmentJob job = store.freeze(Math.ceilDiv(bytes, count), Math.min(room, share));
             if (job == null) {
                 break;
             }
             jobs.add(job);
             width += job.fields();
+            room -= job.heapBytes();
         }
         return new Refresh(jobs, width, store.unfrozenBytes() > 0);
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.runtime.Loop;
@@ -21,7 +22,9 @@ final class SegmentScrubber {
 
     private final Loop loop;
     private final Worker lane;
-    private final Replica replica;
+
+    /** Null once it has stopped. A rest can take minutes, and must not keep a closed replica on the heap. */
+    private @Nullable Replica open;
 
     /** The segments that this pass has not reached. Only the lane uses it. */
     private final Deque<String> unchecked = new ArrayDeque<>();
@@ -29,7 +32,7 @@ final class SegmentScrubber {
     SegmentScrubber(Loop loop, Worker lane, Replica replica) {
         this.loop = loop;
         this.lane = lane;
-        this.replica = replica;
+        this.open = replica;
     }
 
     void start() {
@@ -39,11 +42,20 @@ final class SegmentScrubber {
     private void restAfter(long bytes) {
         loop.schedule(
                 LEAST_PAUSE.plusMillis(bytes / BYTES_PER_MILLISECOND),
-                () -> loop.when(replica.run(lane, this::checkNext), this::restAfter, ended -> {}));
+                () -> {
+                    Replica replica = open;
+                    if (replica != null) {
+                        loop.when(replica.run(lane, () -> checkNext(replica)), this::restAfter, ended -> {});
+                    }
+                });
+    }
+
+    void stop() {
+        open = null;
     }
 
     /** Returns how many bytes it has read. */
-    private long checkNext() throws IOException {
+    private long checkNext(Replica replica) throws IOException {
         if (replica.store().isDown()) {
             throw new IOException("the partition is closed");
         }

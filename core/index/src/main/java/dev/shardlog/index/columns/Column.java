@@ -22,6 +22,12 @@ public final class Column {
     /** With less than a byte for this many documents, bounds for each block would far outweigh the values. */
     private static final int SPARSE = 16;
 
+    /** Beside its bytes: two objects, and its places in an array and a map. */
+    private static final int BYTES_PER_ADDED_TERM = 144;
+
+    /** What even a column with no values takes. */
+    private static final int LEAST_BYTES = 1024;
+
     private final BuiltValues built;
     private final int builtTerms;
     private final Bounds bounds;
@@ -33,6 +39,7 @@ public final class Column {
     private volatile DocSet changed = DocSet.Listed.EMPTY;
     private volatile BytesRef[] addedTerms = new BytesRef[0];
     private volatile int addedCount;
+    private long addedBytes;
     private final Map<BytesRef, Integer> addedNumbers = new ConcurrentHashMap<>();
 
     /** Views before this revision read the column that this one took the place of. Their chain keeps that alive. */
@@ -69,6 +76,11 @@ public final class Column {
 
     public long bytes() {
         return loadedCells().bytes() + bounds.bytes();
+    }
+
+    /** With all that changes have added. For the thread that changes it. */
+    long changingBytes() {
+        return LEAST_BYTES + bytes() + changed.bytes() + addedBytes;
     }
 
     public Bounds bounds() {
@@ -146,6 +158,7 @@ public final class Column {
         grown[place] = term;
         addedTerms = grown;
         addedCount = place + 1;
+        addedBytes += BYTES_PER_ADDED_TERM + term.bytes.length;
         addedNumbers.put(term, builtTerms + place);
         return builtTerms + place;
     }

@@ -26,8 +26,19 @@ final class ColumnWriter {
     private @Nullable SortedSetDocValues builtTerms;
     private int termsInUse;
 
-    ColumnWriter(Column column) {
+    private final SegmentColumns segment;
+    private long countedBytes;
+
+    ColumnWriter(SegmentColumns segment, Column column) {
+        this.segment = segment;
         this.column = column;
+        recount();
+    }
+
+    private void recount() {
+        long bytes = column.changingBytes();
+        segment.bytes += bytes - countedBytes;
+        countedBytes = bytes;
     }
 
     /** Any thread may call. */
@@ -48,6 +59,7 @@ final class ColumnWriter {
         for (int i = 0; i < numbers.length; i++) {
             numbers[i] = numberOf(terms.get(i));
         }
+        recount();
         return numbers.length < 2
                 ? numbers
                 : Arrays.stream(numbers).sorted().distinct().toArray();
@@ -97,7 +109,7 @@ final class ColumnWriter {
         return new OldValues(docs, old);
     }
 
-    void write(int[] docs, long revision) throws IOException {
+    void write(int[] docs, Revision revision) throws IOException {
         long[][] values = new long[docs.length][];
         for (int i = 0; i < docs.length; i++) {
             values[i] = pending.get(docs[i]);
@@ -106,8 +118,11 @@ final class ColumnWriter {
         pending = new IntObjectHashMap<>();
         // Counting reads the whole column, so a large one waits longer.
         if (addedTerms() > 2 * termsInUse + SPARE_TERMS + column.segment().maxDoc() / 64) {
-            forgetUnusedTerms(revision);
+            // Older views keep the old column.
+            revision.bytes += column.changingBytes();
+            forgetUnusedTerms(revision.number);
         }
+        recount();
     }
 
     /** A keyword that gets ever new values would otherwise keep them all. Term numbers change, so it takes a new column. */

@@ -40,6 +40,26 @@ public final class LiveColumns implements AutoCloseable {
 
     private volatile @Nullable View newest = new View(List.of(), chain.getLast());
 
+    private final long mostBytes;
+    private long chainBytes = chain.getLast().bytes;
+
+    /** {@link #bytes} as of the last view, for other threads. */
+    private volatile long shownBytes;
+
+    /** @param mostBytes the budget for {@link #bytes}, to which the caller keeps. Columns are loaded ahead only within half of it */
+    public LiveColumns(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
+
+    /** The heap that the columns take which can change, with the old values that held views need. */
+    public long bytes() {
+        long bytes = chainBytes;
+        for (SegmentColumns segment : segments) {
+            bytes += segment.bytes;
+        }
+        return bytes;
+    }
+
     /**
      * Loads the columns that are changing in other segments, so that the writer need not. The reader has no deletions.
      *
@@ -54,7 +74,7 @@ public final class LiveColumns implements AutoCloseable {
         }));
         SegmentColumns segment = new SegmentColumns(reader, documents);
         for (FieldInfo field : reader.getFieldInfos()) {
-            if (changing.contains(field.name)) {
+            if (changing.contains(field.name) && shownBytes + segment.bytes < mostBytes / 2) {
                 writerOf(segment, field.name, field.getDocValuesType() == DocValuesType.SORTED_SET);
             }
         }
@@ -136,7 +156,7 @@ public final class LiveColumns implements AutoCloseable {
     private static ColumnWriter writerOf(SegmentColumns segment, String field, boolean hasTerms) throws IOException {
         ColumnWriter writer = segment.writers.get(field);
         if (writer == null) {
-            writer = new ColumnWriter(
+            writer = new ColumnWriter(segment,
                     Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
             segment.writers.put(field, writer);
         }
@@ -153,14 +173,17 @@ public final class LiveColumns implements AutoCloseable {
         // No reader may meet a new value and then miss the link to the old one.
         VarHandle.storeStoreFence();
         for (ColumnWriter writer : changedColumns) {
-            writer.write(requireNonNull(replaced.get(writer.column())).docs(), revision.number);
+            writer.write(requireNonNull(replaced.get(writer.column())).docs(), revision);
         }
         changedColumns.clear();
+        chainBytes += revision.bytes;
         show(new View(segments, revision));
         // A dead link that has reached the collector's old generation would drag all later ones there.
         while (chain.getFirst().released) {
+            chainBytes -= chain.getFirst().bytes;
             chain.removeFirst().next = null;
         }
+        shownBytes = bytes();
     }
 
     private void show(@Nullable View view) throws IOException {

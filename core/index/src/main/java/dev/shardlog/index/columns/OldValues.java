@@ -6,6 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A value for each of some rising documents. It is never changed. */
 record OldValues(int[] docs, @Nullable Object[] values) {
+    private static final int BYTES = 128;
+    private static final int BYTES_PER_DOCUMENT = 32;
+
+    long bytes() {
+        long bytes = BYTES;
+        for (Object value : values) {
+            bytes += BYTES_PER_DOCUMENT + (value instanceof long[] numbers ? (long) Long.BYTES * numbers.length : 0);
+        }
+        return bytes;
+    }
+
     static int[] docsOf(IntObjectHashMap<?> changes) {
         int[] docs = changes.keys().toArray();
         Arrays.sort(docs);

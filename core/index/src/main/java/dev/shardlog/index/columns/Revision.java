@@ -5,10 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One publication, as a link in the chain that leads from each view to the present. */
 final class Revision {
+    private static final int BYTES = 128;
+
     final long number;
 
     /** The values that it replaced, by the column or the segment that had them. */
     final Map<Object, OldValues> replaced;
+
+    /** About the heap that it keeps for as long as an earlier view is held. For the writer. */
+    long bytes;
 
     volatile @Nullable Revision next;
 
@@ -18,5 +23,6 @@ final class Revision {
     Revision(long number, Map<Object, OldValues> replaced) {
         this.number = number;
         this.replaced = replaced;
+        this.bytes = BYTES + replaced.values().stream().mapToLong(OldValues::bytes).sum();
     }
 }

@@ -14,6 +14,9 @@ public final class SegmentColumns {
     /** The fields that have changed, or are likely to. */
     final Map<String, ColumnWriter> writers = new ConcurrentHashMap<>();
 
+    /** The heap that their columns take. */
+    long bytes;
+
     private FixedBitSet live;
     private boolean liveIsShown;
     private int liveCount;

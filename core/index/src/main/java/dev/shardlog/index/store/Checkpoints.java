@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import org.apache.lucene.util.IORunnable;
 import dev.shardlog.index.sources.Row;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -118,8 +119,12 @@ final class Checkpoints {
         return new Chain(names, whole ? rows.count() : chain.rows() + added);
     }
 
-    /** What {@link #restore} fills. */
-    record Target(SegmentBuilder builder, DocumentTable table, ShownDocuments shown, PendingDocuments pending) {}
+    /**
+     * What {@link #restore} fills.
+     *
+     * @param makeRoom called after each changed row
+     */
+    record Target(SegmentBuilder builder, DocumentTable table, ShownDocuments shown, PendingDocuments pending, IORunnable makeRoom) {}
 
     /**
      * Adds some of a checkpoint's shards to a table that lacks them.
@@ -180,6 +185,7 @@ final class Checkpoints {
                     if (wanted.getAndClear(doc)) {
                         TableSegment.Place built = new TableSegment.Place(segment, doc, segment.reader.row(doc));
                         target.shown().change(built, row, target.table().mappingOf(row.scope()));
+                        target.makeRoom().run();
                     }
                 }
                 return count;

@@ -154,11 +154,19 @@ final class DocumentTable implements Documents {
     }
 
     private void amend(Found old, Row row, Mapping mapping) throws IOException {
-        if (old.place != null) {
-            shown.change(old.place, row, mapping);
-        } else {
+        Place place = old.place;
+        if (place == null) {
             pending.change(requireNonNull(old.pending), row, null);
+        } else if (mayChangeInPlace(row)) {
+            shown.change(place, row, mapping);
+        } else {
+            pending.add(row.key(), row, place.segment().reader.entry(place.doc()).text(old.row), row.seqNo());
         }
+    }
+
+    /** If not, the document is indexed again, which needs no column. So no write has to wait for a merge to free some. */
+    private boolean mayChangeInPlace(Row row) {
+        return shown.hasRoomInColumns() || row.scope().equals(Notes.INDEX);
     }
 
     private void delete(Found old) throws IOException {
@@ -223,8 +231,12 @@ final class DocumentTable implements Documents {
             row = waiting.row;
             pending.remove(waiting);
         } else if (waiting != null && waiting.since <= offered.seqNo() && offered.seqNo() < waiting.row.seqNo()) {
-            // Its text has changed again. Without this, a document that changes all the time would never be shown.
+            // It has changed again. Without this, a document that changes all the time would never be shown.
             row = offered;
+            // The job that had it may be this segment's.
+            if (offered.hasTextOf(waiting.row)) {
+                pending.change(waiting, waiting.row, waiting.text);
+            }
             waiting.unseen = false;
             long builtAt = segment.stored.positions().getOrDefault(waiting.shard, 0L);
             pending.showUpTo(waiting, Math.clamp(builtAt, offered.seqNo() + 1, waiting.row.seqNo()));
@@ -244,8 +256,8 @@ final class DocumentTable implements Documents {
     }
 
     /** A later row may have fields that are not known here yet, whose columns could not be put right. */
-    private static boolean canShow(Row offered, Row wanted) {
-        return offered.hasTextOf(wanted) && offered.seqNo() <= wanted.seqNo();
+    private boolean canShow(Row offered, Row wanted) {
+        return offered.hasTextOf(wanted) && offered.seqNo() <= wanted.seqNo() && (offered.isSameAs(wanted) || mayChangeInPlace(wanted));
     }
 
     private void learn(Mapping mapping, int shard) {

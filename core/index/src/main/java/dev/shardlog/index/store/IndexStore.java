@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import static java.util.Objects.requireNonNull;
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
@@ -51,7 +52,7 @@ public final class IndexStore {
     private final StoreOptions options;
     private final SharedFiles files;
     private final String lineage;
-    private final LiveColumns columns = new LiveColumns();
+    private final LiveColumns columns;
     private final ShownDocuments shown;
     private final PendingDocuments pending = new PendingDocuments();
     private final DocumentTable table;
@@ -76,7 +77,8 @@ public final class IndexStore {
 
     private IndexStore(CheckedFolder folder, StoreOptions options, String lineage) {
         this.options = options;
-        this.shown = new ShownDocuments(columns, options.changedBytes() / 16);
+        this.columns = new LiveColumns(options.changedBytes());
+        this.shown = new ShownDocuments(columns, options.changedBytes());
         this.lineage = lineage;
         this.files = new SharedFiles(folder, options.seed());
         this.table = new DocumentTable(
@@ -179,7 +181,7 @@ public final class IndexStore {
     }
 
     private void restore(Checkpoint checkpoint, String name, List<Integer> shards, boolean whole) throws IOException {
-        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, table, shown, pending), whole);
+        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, table, shown, pending, whole ? () -> {} : this::relieveWhileRegrouping), whole);
         checkpoint.shards().forEach((shard, saved) -> {
             if (shards.contains(shard)) {
                 opened[options.shards().indexOf(shard)] = saved.position();
@@ -230,6 +232,11 @@ public final class IndexStore {
     /** Whether writes should wait until a segment has been installed. */
     public boolean isFull() {
         return pending.bytes() >= options.pendingBytes() || shown.changedBytes() > options.changedBytes();
+    }
+
+    /** The heap that changes since their documents were indexed take, as rows and in columns. */
+    public long changedBytes() {
+        return shown.changedBytes() + columns.bytes();
     }
 
     /** The size of the documents whose text no segment has. */
@@ -294,9 +301,19 @@ public final class IndexStore {
      * merges have to catch up first. This and the other jobs need all that is applied to be published.
      */
     public @Nullable SegmentJob freeze(long bytes) {
+        return freeze(bytes, batchBytes());
+    }
+
+    /** The same, but only until indexing them takes about so much heap. */
+    public @Nullable SegmentJob freeze(long bytes, long heapBytes) {
         return planner.isCrowded()
                 ? null
-                : planner.freeze(Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), byShard(tally.positions()));
+                : planner.freeze(Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), heapBytes, byShard(tally.positions()));
+    }
+
+    /** See {@link StoreOptions#batchBytes}. */
+    public long batchBytes() {
+        return options.batchBytes();
     }
 
     /** Null if none is due, or none is much smaller than those that are running. */
@@ -345,7 +362,24 @@ public final class IndexStore {
                         || planner.reliefsRunning() >= MOST_RELIEFS
                         || planner.isCrowded()
                 ? null
-                : planner.relieve(Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES), byShard(searchable));
+                : relief();
+    }
+
+    private @Nullable SegmentJob relief() throws IOException {
+        return planner.relieve(
+                Math.min(options.pendingBytes() / 4, 8 * LEAST_JOB_BYTES),
+                batchBytes() / MOST_RELIEFS,
+                byShard(searchable));
+    }
+
+    /** The parents of a joined partition may each have used up this one's room for rows, and are still open on this node. */
+    private void relieveWhileRegrouping() throws IOException {
+        while (shown.changedBytes() > options.changedBytes() / 4) {
+            install(requireNonNull(relief()).build().get());
+            while (installSome()) {
+                // Nothing else waits for this thread yet.
+            }
+        }
     }
 
     private Map<Integer, Long> byShard(long[] positions) {

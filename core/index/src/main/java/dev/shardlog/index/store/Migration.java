@@ -26,8 +26,10 @@ record Migration(IndexStore store, StoreOptions options) {
     private void indexPending() throws IOException {
         store.publish(store.positions());
         List<SegmentJob> jobs = new ArrayList<>();
-        long share = store.pendingBytes() / Runtime.getRuntime().availableProcessors();
-        for (SegmentJob job = store.freeze(share); job != null; job = store.freeze(share)) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        long share = store.pendingBytes() / cores;
+        long heap = options.batchBytes() / cores;
+        for (SegmentJob job = store.freeze(share, heap); job != null; job = store.freeze(share, heap)) {
             jobs.add(job);
         }
         while (!jobs.isEmpty()) {

@@ -10,9 +10,10 @@ import org.apache.lucene.util.IOSupplier;
  * or else on being closed.
  *
  * @param fields about how many Lucene fields it will have in memory
+ * @param heapBytes about the most that the words and values which it indexes take meanwhile
  * @param build gives the caller one reference to the segment
  */
-public record SegmentJob(long fields, IOSupplier<StoredSegment> build) {
+public record SegmentJob(long fields, long heapBytes, IOSupplier<StoredSegment> build) {
     /** Runs them on all cores, if their fields fit the heap together. */
     static List<StoredSegment> runAll(List<SegmentJob> jobs, long mostFields) throws IOException {
         boolean together = jobs.stream().mapToLong(SegmentJob::fields).sum() <= mostFields;

@@ -58,19 +58,19 @@ final class SegmentPlanner {
         this.rules = rules;
     }
 
-    /** The oldest pending documents that no job has, until they pass so many bytes. */
+    /** The oldest pending documents that no job has, until they pass so many bytes, or indexing them takes so much heap. */
     @Nullable
-    SegmentJob freeze(long mostBytes, Map<Integer, Long> applied) {
+    SegmentJob freeze(long mostBytes, long mostHeapBytes, Map<Integer, Long> applied) {
         List<SegmentBuilder.Input> inputs = new ArrayList<>();
-        BatchWidth width = new BatchWidth(mostFields);
+        BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
         long bytes = 0;
         for (Pending next : pending.all()) {
-            if (bytes >= mostBytes || width.isFull()) {
+            if (bytes >= mostBytes || cost.isFull()) {
                 break;
             }
             if (!next.frozen) {
                 pending.freeze(next);
-                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, width)));
+                inputs.add(new SegmentBuilder.Input(next.row, next.text, mappingOf(next.row, cost)));
                 bytes += next.bytes();
             }
         }
@@ -78,13 +78,13 @@ final class SegmentPlanner {
             return null;
         }
         String id = files.newId();
-        return new SegmentJob(width.fields(), () -> builder.invert(id, inputs, applied));
+        return new SegmentJob(cost.fields(), cost.heapBytes(), () -> builder.invert(id, inputs, applied));
     }
 
-    private @Nullable Mapping mappingOf(Row row, BatchWidth width) {
+    private @Nullable Mapping mappingOf(Row row, BatchCost cost) {
         Mapping mapping = table.mappingOf(row.scope());
         if (mapping != null) {
-            width.add(mapping, row.bytes().length + row.textBytes());
+            cost.add(mapping, row);
         }
         return mapping;
     }
@@ -142,7 +142,7 @@ final class SegmentPlanner {
         }
         parts.sort(Comparator.comparingInt(part -> -part.leaf().liveCount()));
         return new SegmentJob(
-                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), () -> {
+                inputs.stream().mapToLong(input -> input.stored.fields()).sum(), 0, () -> {
                     try (view) {
                         return builder.merge(id, parts, searchable);
                     }
@@ -155,7 +155,7 @@ final class SegmentPlanner {
 
     /** Indexes changed documents again, so that their rows leave the heap. It takes each segment's in turn, which are the oldest. */
     @Nullable
-    SegmentJob relieve(long mostBytes, Map<Integer, Long> searchable) throws IOException {
+    SegmentJob relieve(long mostBytes, long mostHeapBytes, Map<Integer, Long> searchable) throws IOException {
         TableSegment fullest = shown.segments().stream()
                 .max(Comparator.comparingLong(segment -> segment.changed.bytes()))
                 .orElse(null);
@@ -163,20 +163,20 @@ final class SegmentPlanner {
             return null;
         }
         List<Changed> chosen = new ArrayList<>();
-        BatchWidth width = new BatchWidth(mostFields);
+        BatchCost cost = new BatchCost(mostFields, mostHeapBytes);
         long[] bytes = new long[1];
         for (int from = fullest.relieved; chosen.isEmpty(); from = 0) {
             fullest.changed.freeze().forEach(from, (doc, row) -> {
-                chosen.add(new Changed(doc, row, mappingOf(row, width)));
+                chosen.add(new Changed(doc, row, mappingOf(row, cost)));
                 bytes[0] += row.bytes().length + row.textBytes();
-                return bytes[0] < mostBytes && !width.isFull();
+                return bytes[0] < mostBytes && !cost.isFull();
             });
         }
         fullest.relieved = chosen.getLast().doc() + 1;
         String id = files.newId();
         reliefs.add(id);
         StoredSegment stored = fullest.stored.retain();
-        return new SegmentJob(width.fields(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
+        return new SegmentJob(cost.fields(), cost.heapBytes(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
     }
 
     private static List<SegmentBuilder.Input> withTexts(List<Changed> chosen, StoredSegment stored) throws IOException {

@@ -16,6 +16,7 @@ final class ShownDocuments {
     private final LiveColumns columns;
     private final ColumnChanges columnChanges;
     private final KeyHints hints;
+    private final long mostChangedBytes;
 
     /** Largest first, since most keys are there. */
     private final List<TableSegment> segments = new ArrayList<>();
@@ -24,8 +25,9 @@ final class ShownDocuments {
     private long changedBytes;
     private boolean unpublished;
 
-    ShownDocuments(LiveColumns columns, long hintBytes) {
-        this.hints = new KeyHints(hintBytes);
+    ShownDocuments(LiveColumns columns, long mostChangedBytes) {
+        this.mostChangedBytes = mostChangedBytes;
+        this.hints = new KeyHints(mostChangedBytes / 16);
         this.columns = columns;
         this.columnChanges = new ColumnChanges(columns);
     }
@@ -140,5 +142,10 @@ final class ShownDocuments {
     /** The heap that changed rows take. */
     long changedBytes() {
         return changedBytes;
+    }
+
+    /** Columns have what rows leave of their common budget, and a little in any case. */
+    boolean hasRoomInColumns() {
+        return columns.bytes() <= Math.max(mostChangedBytes / 8, mostChangedBytes - changedBytes);
     }
 }

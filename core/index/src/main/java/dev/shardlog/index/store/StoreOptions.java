@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappings by scope, from a state of the metadata that is no older than the files
  * @param seed random, and new each time: the ids of segments come from it
  * @param pendingBytes the heap for documents whose text is not indexed yet
- * @param changedBytes the heap for rows that have changed since they were indexed
+ * @param changedBytes the heap for rows that have changed since they were indexed, and for their columns
  * @param mostFieldsInMerge how many Lucene fields the heap has room to write at once
  * @param mostDocuments in equal shares for the shards
  */
@@ -27,4 +27,11 @@ public record StoreOptions(
         long mostDocuments) {
     /** A search numbers the documents of its segments with 31 bits, and some of them are dead. */
     public static final long MOST_DOCUMENTS = 1_000_000_000;
+
+    private static final long LEAST_BATCH_BYTES = 16 << 20;
+
+    /** The heap for the words and values of all the documents that a refresh indexes at once. */
+    public long batchBytes() {
+        return Math.max(LEAST_BATCH_BYTES, changedBytes / 2);
+    }
 }

@@ -15,7 +15,7 @@ import org.apache.lucene.util.BytesRef;
 
 /** Live columns with one segment, whose documents are all live and were each built with the number {@code n} and the keyword {@code k}. */
 public final class OneSegment implements AutoCloseable {
-    public final LiveColumns columns = new LiveColumns();
+    public final LiveColumns columns = new LiveColumns(Long.MAX_VALUE);
     public final SegmentColumns segment;
 
     public OneSegment(int documents) throws IOException {

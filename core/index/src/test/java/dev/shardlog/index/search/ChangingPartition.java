@@ -31,7 +31,7 @@ final class ChangingPartition implements AutoCloseable {
 
     private record Place(SegmentColumns segment, int doc, Product product) {}
 
-    private final LiveColumns columns = new LiveColumns();
+    private final LiveColumns columns = new LiveColumns(Long.MAX_VALUE);
     private final Map<String, Place> places = new LinkedHashMap<>();
     private final Map<SegmentColumns, List<String>> keys = new LinkedHashMap<>();
     private final RandomGenerator random;

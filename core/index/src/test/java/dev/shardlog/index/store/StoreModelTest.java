@@ -32,7 +32,7 @@ class StoreModelTest {
     private long changedBytes;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 12));
+        return IntStream.range(0, Integer.getInteger("seeds", 18));
     }
 
     @ParameterizedTest
@@ -42,6 +42,8 @@ class StoreModelTest {
         // Only a large segment is installed in several slices.
         boolean large = seed % 4 == 3;
         changedBytes = seed % 3 == 0 ? 4_000 : 1 << 30;
+        // Columns then have room at some times and none at others.
+        changedBytes = seed >= 12 && seed % 3 != 0 ? 60_000 : changedBytes;
         RandomWrites writes = new RandomWrites(random, large ? 1500 : 40);
         history.state = history.state.apply(history.mappings.extend(
                 history.state, "shop", MappingJson.parse(Json.read(RandomWrites.MAPPING.getBytes(UTF_8)))));

@@ -1,0 +1,83 @@
+package dev.shardlog.index.store;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.index.sources.Row;
+import java.util.HashMap;
+import java.util.Map;
+
+/** About how many Lucene fields a batch's documents have at most, and how much heap their values take while they are indexed. */
+final class BatchCost {
+    /** A dynamic string or number may be two. */
+    private static final int USUAL_WAYS = 2;
+
+    /** For a member of an object, such as {@code "a":"",}. */
+    private static final int LEAST_SOURCE_BYTES = 7;
+
+    /** For each byte of text and each analyser. A word of one letter takes 8 bytes in an array that doubles, and 8 when it is sorted. */
+    private static final int HEAP_OF_TEXT = 16;
+
+    /** For each byte of a document, and each way in which it may be indexed. */
+    private static final int HEAP_OF_VALUES = 4;
+
+    /** What is known of an index's documents without reading them. */
+    private static final class Shape {
+        long fieldsLeft;
+
+        /** The most Lucene fields that one value goes to, and the most of them that cut it into words. */
+        int ways = USUAL_WAYS;
+
+        int analysers;
+
+        Shape(Mapping mapping) {
+            for (Field field : mapping.fields().values()) {
+                int own = Math.max(USUAL_WAYS, 1 + field.fields().size());
+                fieldsLeft += own;
+                ways = Math.max(ways, own);
+                analysers = Math.max(analysers, analysersOf(field));
+            }
+        }
+
+        private static int analysersOf(Field field) {
+            int count = field.type() == FieldType.TEXT && field.indexed() ? 1 : 0;
+            for (Field other : field.fields().values()) {
+                count += analysersOf(other);
+            }
+            return count;
+        }
+    }
+
+    private final long mostFields;
+    private final long mostHeapBytes;
+    private final Map<String, Shape> byIndex = new HashMap<>();
+    private long fields;
+    private long heapBytes;
+
+    /** A field costs as much to write for one document as for many, so batches are as wide as the heap allows. One usual index never fills one. */
+    BatchCost(long mostFieldsInMerge, long mostHeapBytes) {
+        this.mostFields = Math.max(USUAL_WAYS * Mapping.MAX_FIELDS + 1_000, mostFieldsInMerge);
+        this.mostHeapBytes = mostHeapBytes;
+    }
+
+    void add(Mapping mapping, Row row) {
+        Shape shape = byIndex.computeIfAbsent(mapping.index(), first -> new Shape(mapping));
+        long sourceBytes = (long) row.bytes().length + row.textBytes();
+        long more = Math.min(sourceBytes * shape.ways / LEAST_SOURCE_BYTES, shape.fieldsLeft);
+        shape.fieldsLeft -= more;
+        fields += more;
+        heapBytes += sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
+    }
+
+    boolean isFull() {
+        return fields >= mostFields || heapBytes >= mostHeapBytes;
+    }
+
+    long fields() {
+        return fields;
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+}

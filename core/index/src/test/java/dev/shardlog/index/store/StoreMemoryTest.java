@@ -1,0 +1,128 @@
+package dev.shardlog.index.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shardlog.documents.mapping.MappingJson;
+import dev.shardlog.documents.values.Json;
+import dev.shardlog.index.columns.View;
+import dev.shardlog.protocol.Write;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What changes and batches take on the heap stays within its budget, and no write waits for good. */
+class StoreMemoryTest {
+    private static final long BUDGET = 200_000;
+    private static final int DOCUMENTS = 500;
+
+    private final History history = new History();
+    private final Random random = new Random(1);
+
+    private static String members(int count, IntFunction<String> member) {
+        return IntStream.range(0, count).mapToObj(member).collect(Collectors.joining(",", "{", "}"));
+    }
+
+    private Copy copy(String properties) throws Exception {
+        byte[] mapping = ("{\"properties\":" + properties + "}").getBytes(UTF_8);
+        history.state =
+                history.state.apply(history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(mapping))));
+        return new Copy(history, History.SHARDS, random, BUDGET, List.of());
+    }
+
+    private void fill(Copy copy, int documents, IntFunction<String> source) throws IOException {
+        IntStream.range(0, documents).forEach(n -> history.append(Write.upsert("shop", "id-" + n, source.apply(n))));
+        copy.apply(Integer.MAX_VALUE);
+    }
+
+    /** No job runs meanwhile, so nothing frees any memory. */
+    private void assertChangesFit(Copy copy, int count, IntFunction<Write> change) throws IOException {
+        for (int n = 0; n < count && !copy.store.isFull(); n++) {
+            history.append(change.apply(n));
+            copy.apply(Integer.MAX_VALUE);
+            assertThat(copy.store.changedBytes()).isLessThan(BUDGET * 5 / 4);
+        }
+        copy.settle();
+        assertThat(copy.store.isFull()).isFalse();
+        assertThat(copy.store.searchable()).isEqualTo(copy.applied);
+        ViewCheck.of(history, copy).run();
+    }
+
+    @Test
+    void changesOfManyColumns() throws Exception {
+        Copy copy = copy(members(100, n -> "\"f" + n + "\":{\"type\":\"double\"}"));
+        fill(copy, DOCUMENTS, doc -> members(10, n -> "\"f" + (doc + 10 * n) % 100 + "\":" + random.nextDouble()));
+        copy.settle();
+        assertChangesFit(copy, 100, n -> Write.set("shop", "id-0", "{\"f" + n + "\":9.99}"));
+    }
+
+    @Test
+    void newKeywords() throws Exception {
+        Copy copy = copy("{\"image\":{\"type\":\"keyword\"}}");
+        fill(copy, DOCUMENTS, doc -> "{\"image\":\"none\"}");
+        copy.settle();
+        assertChangesFit(copy, 1000, n -> Write.set("shop", "id-0", "{\"image\":\"" + "x".repeat(300) + n + "\"}"));
+    }
+
+    @Test
+    void theOldValuesOfAViewThatIsHeld() throws Exception {
+        Copy copy = copy("{\"stock\":{\"type\":\"long\"}}");
+        fill(copy, DOCUMENTS, doc -> "{\"stock\":0}");
+        copy.settle();
+        try (View _ = copy.store.acquire()) {
+            assertChangesFit(copy, 2000, n -> Write.add("shop", "id-0", "{\"stock\":1}"));
+        }
+        history.append(Write.add("shop", "id-1", "{\"stock\":1}"));
+        copy.apply(1);
+        copy.settle();
+        assertThat(copy.store.changedBytes()).isLessThan(BUDGET / 4);
+    }
+
+    @Test
+    void theRowsOfAJoinedPartition() throws Exception {
+        Copy whole = copy("{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
+        fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(500) + "\"}");
+        whole.settle();
+        List<Copy> halves = new ArrayList<>();
+        for (int shard : History.SHARDS) {
+            halves.add(new Copy(history, List.of(shard), random, BUDGET, List.of(whole)));
+        }
+        IntStream.range(0, DOCUMENTS).forEach(n -> history.append(Write.add("shop", "id-" + n, "{\"stock\":1}")));
+        for (Copy half : halves) {
+            half.apply(Integer.MAX_VALUE);
+            assertThat(half.store.changedBytes()).isBetween(BUDGET / 2, BUDGET);
+        }
+
+        Copy joined = new Copy(history, History.SHARDS, random, BUDGET, halves);
+
+        assertThat(joined.store.changedBytes()).isLessThan(BUDGET / 2);
+        ViewCheck.of(history, joined).run();
+    }
+
+    @Test
+    void aBatchCountsMultiFields() throws Exception {
+        String others = members(8, n -> "\"m" + n + "\":{\"type\":\"keyword\"}");
+        Copy copy = copy(members(50, n -> "\"f" + n + "\":{\"type\":\"keyword\",\"fields\":" + others + "}"));
+        fill(copy, 1, doc -> members(50, n -> "\"f" + n + "\":\"v\""));
+
+        assertThat(copy.store.freeze(0).fields()).isEqualTo(50 * 9);
+    }
+
+    @Test
+    void aBatchEndsByItsWords() throws Exception {
+        String others = members(8, n -> "\"m" + n + "\":{\"type\":\"text\"}");
+        Copy copy = copy("{\"body\":{\"type\":\"text\",\"fields\":" + others + "}}");
+        int words = 2500;
+        fill(copy, 200, doc -> "{\"body\":\"" + "1 ".repeat(words) + "\"}");
+
+        StoredSegment built = copy.store.freeze(0).build().get();
+
+        long heapOfWords = 9L * built.documents() * words * 2 * Long.BYTES;
+        assertThat(heapOfWords).isLessThan(copy.store.batchBytes());
+    }
+}
