@@ -36,7 +36,9 @@ class StoreMemoryTest {
     }
 
     private void fill(Copy copy, int documents, IntFunction<String> source) throws IOException {
-        IntStream.range(0, documents).forEach(n -> history.append(Write.upsert("shop", "id-" + n, source.apply(n))));
+        for (int n = 0; n < documents; n++) {
+history.append(Write.upsert("shop", "id-" + n, source.apply(n)));
+}
         copy.apply(Integer.MAX_VALUE);
     }
 
@@ -92,7 +94,9 @@ class StoreMemoryTest {
         for (int shard : History.SHARDS) {
             halves.add(new Copy(history, List.of(shard), random, BUDGET, List.of(whole)));
         }
-        IntStream.range(0, DOCUMENTS).forEach(n -> history.append(Write.add("shop", "id-" + n, "{\"stock\":1}")));
+        for (int n = 0; n < DOCUMENTS; n++) {
+history.append(Write.add("shop", "id-" + n, "{\"stock\":1}"));
+}
         for (Copy half : halves) {
             half.apply(Integer.MAX_VALUE);
             assertThat(half.store.changedBytes()).isBetween(BUDGET / 2, BUDGET);
