@@ -49,7 +49,7 @@ public final class DocumentClient {
         this.memory = memory;
         this.access = access;
         this.gets = new Gets(access, network);
-        this.outcomes = new OutcomeFinder(access, network);
+        this.outcomes = new OutcomeFinder(access, network, memory.mostForOne());
     }
 
     /** A request of one {@link Reader#get}. */
@@ -105,11 +105,16 @@ public final class DocumentClient {
 
     /** What these acknowledged writes did, in order. Those that no replica tells of in time are {@link Outcome#FORGOTTEN}. */
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks) {
-        return outcomes(acks, OutcomeFinder.PATIENCE);
+        return outcomes(acks, OutcomeFinder.PATIENCE, false);
     }
 
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience) {
-        return access.begin().thenCompose(ready -> outcomes.find(acks, patience));
+        return outcomes(acks, patience, true);
+    }
+
+    /** @param withSources whether to bring those that the writes asked for. Past a limit, sources and reasons are left out */
+    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, boolean withSources) {
+        return access.begin().thenCompose(ready -> outcomes.find(acks, patience, withSources));
     }
 
     /** A state that also has every index that an acknowledged write creates. */

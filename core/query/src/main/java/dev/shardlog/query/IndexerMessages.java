@@ -29,9 +29,13 @@ public final class IndexerMessages {
     @Compact
     public record Found(boolean indexExists, @Nullable Document document, long applied) {}
 
-    /** Asks what some writes did, once they have been applied. */
+    /**
+     * Asks what some writes did, once they have been applied.
+     *
+     * @param detailBytes room for their reasons and sources. Those past it are left out
+     */
     @WireName("indexer.get-outcomes")
-    public record GetOutcomes(List<Places> partitions) implements Request<Outcomes> {}
+    public record GetOutcomes(List<Places> partitions, boolean withSources, long detailBytes) implements Request<Outcomes> {}
 
     /** Where some writes of one partition lie, pair by pair. */
     public record Places(int[] shards, long[] positions) {}

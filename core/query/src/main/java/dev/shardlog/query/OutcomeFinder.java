@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
@@ -21,20 +22,26 @@ final class OutcomeFinder {
     /** A replica applies only as fast as it indexes, so this wait is also what paces a bulk load. */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    /** For the sources and reasons of one request, if this node's heap is large. */
+    private static final long MOST_DETAIL_BYTES = 32 << 20;
+
+    private final long detailBytes;
     private final Access access;
     private final ReplicaSelector replicas;
 
-    OutcomeFinder(Access access, Network network) {
+    OutcomeFinder(Access access, Network network, long mostBytesOfRequest) {
+        // An answer is copied several times on its way out.
+        this.detailBytes = Math.min(MOST_DETAIL_BYTES, mostBytesOfRequest / 4);
         this.access = access;
         this.replicas = new ReplicaSelector(access, network);
     }
 
     /** One outcome for each ack. It never fails: what no replica has told in time is {@link Outcome#FORGOTTEN}. */
-    CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience) {
+    CompletableFuture<List<Outcome>> find(List<Ack> acks, Duration patience, boolean withSources) {
         Outcome[] outcomes = new Outcome[acks.size()];
         Arrays.fill(outcomes, Outcome.FORGOTTEN);
         List<CompletableFuture<Done>> asked = new ArrayList<>();
-        for (Question question : questions(acks)) {
+        for (Question question : questions(acks, withSources)) {
             asked.add(access.persist(patience, () -> replicas.any(question.replicas, again -> question.request))
                     .thenCompose(
                             answer -> question.take(answer, outcomes) ? Done.now() : askEach(question, outcomes, 0))
@@ -48,7 +55,7 @@ final class OutcomeFinder {
 
     /** Completes once some replica of each shard has applied these writes. */
     CompletableFuture<Done> awaitApplied(List<Ack> acks) {
-        return Futures.all(questions(acks).stream()
+        return Futures.all(questions(acks, false).stream()
                         .map(question -> replicas.any(question.replicas, again -> question.request))
                         .toList())
                 .thenApply(answers -> Done.DONE);
@@ -86,7 +93,7 @@ final class OutcomeFinder {
         }
     }
 
-    private List<Question> questions(List<Ack> acks) {
+    private List<Question> questions(List<Ack> acks, boolean withSources) {
         ClusterState state = access.metadata.state();
         Map<Integer, List<Integer>> byPartition = new TreeMap<>();
         for (int place = 0; place < acks.size(); place++) {
@@ -100,7 +107,7 @@ final class OutcomeFinder {
             Question question = questions.computeIfAbsent(
                     state.layout().replicasOf(acks.get(places.getFirst()).shard()),
                     names ->
-                            new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>()), new ArrayList<>()));
+                            new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>(), false, 0), new ArrayList<>()));
             question.places.addAll(places);
             question.request
                     .partitions()
@@ -112,6 +119,14 @@ final class OutcomeFinder {
                                     .mapToLong(place -> acks.get(place).position())
                                     .toArray()));
         });
-        return List.copyOf(questions.values());
+        return questions.values().stream()
+                .map(question -> new Question(
+                        question.replicas,
+                        new IndexerMessages.GetOutcomes(
+                                question.request.partitions(),
+                                withSources,
+                                Limits.DOCUMENT_BYTES + detailBytes * question.places.size() / acks.size()),
+                        question.places))
+                .toList();
     }
 }

@@ -1,5 +1,8 @@
 package dev.shardlog.indexer;
 
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -35,6 +38,12 @@ final class Applier {
     /** For so many writes, a round installs another slice of a segment, so that merges keep up with any load. */
     private static final int WRITES_PER_SLICE = 256;
 
+    /**
+     * A round ends once the documents that it has read and the outcomes that it holds are this large. Its own records are no
+     * measure of either, and gets wait for its end.
+     */
+    private static final long ROUND_BYTES = 4 << 20;
+
     /** Records for the shard at {@code slot} of the partition, to apply below {@code stopAt}. */
     record Work(int slot, LogSource.Slice slice, long stopAt) {}
 
@@ -67,12 +76,19 @@ final class Applier {
             int failed,
             String lastFailure) {}
 
+    private record Decoded(LogSource.Slice slice, List<LogRecord> records) {}
+
     private final Partition partition;
     private final IndexStore store;
     private final Mappings mappings;
     private final long[] positions;
     private final List<Notes> notes;
 
+    /** By slot, the decoded slices in the middle of which a round has used up its bytes. */
+    private final Map<Integer, Decoded> unfinished = new HashMap<>();
+
+    private long readBeforeRound;
+    private long outcomeBytes;
     private String lastFailure = "";
     private boolean waiting;
     private long mostPendingBytes = Long.MAX_VALUE;
@@ -119,20 +135,30 @@ final class Applier {
         List<RecentOutcomes.Run> runs = new ArrayList<>();
         List<Integer> unreadable = new ArrayList<>();
         int failed = 0;
-        for (Work work : works) {
-            if (isFull()) {
+        readBeforeRound = store.readBytes();
+        outcomeBytes = 0;
+        // Costly shards go last, so that they hold up no others.
+        List<Work> ordered = works.stream()
+                .sorted(Comparator.comparing(work -> unfinished.containsKey(work.slot())))
+                .toList();
+        for (Work work : ordered) {
+            if (isOver()) {
                 break;
             }
             RecentOutcomes.Run run = new RecentOutcomes.Run(work.slot(), positions[work.slot()], new ArrayList<>());
+            Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records;
             try {
-                records = work.slice().records().get();
+                records = known != null && known.slice().equals(work.slice()) ? known.records() : work.slice().records().get();
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());
                 continue;
             }
             failed += apply(effects.of(notes.get(work.slot())), work, records, proposes, run.outcomes());
+            if (isSpent() && positions[work.slot()] < work.slice().next()) {
+                unfinished.put(work.slot(), new Decoded(work.slice(), records));
+            }
             if (!run.outcomes().isEmpty()) {
                 runs.add(run);
                 writes += run.outcomes().size();
@@ -149,8 +175,12 @@ final class Applier {
         return this;
     }
 
-    private boolean isFull() {
-        return store.isFull() || store.pendingBytes() >= mostPendingBytes;
+    private boolean isSpent() {
+        return store.readBytes() - readBeforeRound + outcomeBytes >= ROUND_BYTES;
+    }
+
+    private boolean isOver() {
+        return isSpent() || store.isFull() || store.pendingBytes() >= mostPendingBytes;
     }
 
     private Standing show(int slices) throws IOException {
@@ -189,7 +219,7 @@ final class Applier {
             if (record.position() < positions[slot]) {
                 continue;
             }
-            if (record.position() >= work.stopAt() || isFull()) {
+            if (record.position() >= work.stopAt() || isOver()) {
                 break;
             }
             Invariants.require(record.position() == positions[slot], "a shard is applied without gaps");
@@ -209,6 +239,7 @@ final class Applier {
                 lastFailure = "shard " + shard + ", position " + record.position() + ": " + outcome.reason();
             }
             outcomes.add(outcome);
+            outcomeBytes += outcome.detail().length;
             positions[slot]++;
         }
         return failed;
@@ -223,10 +254,21 @@ final class Applier {
                         mappings.find(state, scope) != null, store.documents().find(scope, id), positions[slot]);
     }
 
-    /** Known only for the writes of requests that have an idempotency key. */
-    Outcome notedOutcome(int slot, long position) throws IOException {
+    /**
+     * Fills in the outcomes that are null, from a place on and for as long as a round may take. Returns where to go on. Only the
+     * writes of requests that have an idempotency key are known.
+     */
+    int readNotedOutcomes(int from, @Nullable Outcome[] into, int[] slots, long[] places, DetailRoom room)
+            throws IOException {
         requireWhole();
-        return notes.get(slot).outcomeAt(position);
+        long before = store.readBytes();
+        int place = from;
+        for (; place < into.length && store.readBytes() - before < ROUND_BYTES; place++) {
+            if (into[place] == null) {
+                into[place] = room.fit(notes.get(slots[place]).outcomeAt(places[place]));
+            }
+        }
+        return place;
     }
 
     /** A shard's rejections, without those that the log has left behind. */

@@ -195,7 +195,7 @@ public final class Indexer {
     }
 
     /** The caller's partition may be several here, if one of the two nodes has not heard of a split or a join. */
-    private List<CompletableFuture<List<Outcome>>> outcomes(IndexerMessages.Places places) {
+    private List<CompletableFuture<List<Outcome>>> outcomes(IndexerMessages.Places places, DetailRoom room) {
         List<CompletableFuture<List<Outcome>>> runs = new ArrayList<>();
         int[] shards = places.shards();
         for (int from = 0, to = 0; from < shards.length; from = to) {
@@ -204,14 +204,15 @@ public final class Indexer {
                 to++;
             }
             runs.add(copy.replica()
-                    .outcomes(Arrays.copyOfRange(shards, from, to), Arrays.copyOfRange(places.positions(), from, to)));
+                    .outcomes(Arrays.copyOfRange(shards, from, to), Arrays.copyOfRange(places.positions(), from, to), room));
         }
         return runs;
     }
 
     private CompletableFuture<IndexerMessages.Outcomes> outcomes(IndexerMessages.GetOutcomes request) {
+        DetailRoom room = new DetailRoom(request);
         return Futures.all(request.partitions().stream()
-                        .flatMap(places -> outcomes(places).stream())
+                        .flatMap(places -> outcomes(places, room).stream())
                         .toList())
                 .thenApply(parts -> new IndexerMessages.Outcomes(
                         Outcome.encode(parts.stream().flatMap(List::stream).toList())));

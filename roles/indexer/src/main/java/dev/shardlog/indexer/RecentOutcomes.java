@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The outcomes of a partition's latest writes, until their gateways have asked for them. It lives on the loop. */
+/**
+ * The outcomes of a partition's latest writes, until their gateways have asked for them. Sources have a budget of their
+ * own, so that large ones push out nobody's outcome. It lives on the loop.
+ */
 final class RecentOutcomes {
     /** Well past the longest that a gateway waits between a write's ack and its outcome. */
     private static final Duration KEPT = Duration.ofMinutes(2);
@@ -35,14 +38,17 @@ final class RecentOutcomes {
         final int slot;
         final long from;
         final long sinceNs;
-        final Map<Integer, byte[]> details = new HashMap<>();
+        final Map<Integer, byte[]> reasons = new HashMap<>();
+        Map<Integer, byte[]> sources = Map.of();
         byte[] kinds = {};
 
         /** A version and a seq_no for each outcome, up to the last that is more than {@link Outcome#ACCEPTED}. */
         long[] numbers = {};
 
         int size;
-        long detailBytes;
+        long reasonBytes;
+        long sourceBytes;
+        boolean lostSources;
 
         Page(int slot, long from, long sinceNs) {
             this.slot = slot;
@@ -59,9 +65,13 @@ final class RecentOutcomes {
                 numbers[2 * size] = outcome.version();
                 numbers[2 * size + 1] = outcome.seqNo();
             }
-            if (outcome.detail().length > 0) {
-                details.put(size, outcome.detail());
-                detailBytes += DETAIL_BYTES + outcome.detail().length;
+            if (outcome.isRefusal()) {
+                reasons.put(size, outcome.detail());
+                reasonBytes += DETAIL_BYTES + outcome.detail().length;
+            } else if (outcome.detail().length > 0) {
+                sources = sources.isEmpty() ? new HashMap<>() : sources;
+                sources.put(size, outcome.detail());
+                sourceBytes += DETAIL_BYTES + outcome.detail().length;
             }
             size++;
         }
@@ -74,22 +84,26 @@ final class RecentOutcomes {
                             kind,
                             numbers[2 * place],
                             numbers[2 * place + 1],
-                            details.getOrDefault(place, Outcome.NO_DETAIL));
+                            reasons.getOrDefault(place, sources.getOrDefault(place, Outcome.NO_DETAIL)));
         }
 
         long bytes() {
-            return PAGE_BYTES + kinds.length + (long) Long.BYTES * numbers.length + detailBytes;
+            return PAGE_BYTES + kinds.length + (long) Long.BYTES * numbers.length + reasonBytes;
         }
     }
 
     private final Loop loop;
     private final long maxBytes;
+    private final long maxSourceBytes;
+    private final ArrayDeque<Page> withSources = new ArrayDeque<>();
     private final List<NavigableMap<Long, Page>> bySlot = new ArrayList<>();
     private final ArrayDeque<Page> oldestFirst = new ArrayDeque<>();
     private final @Nullable Page[] newest;
     private long bytes;
+    private long sourceBytes;
 
-    RecentOutcomes(Loop loop, int slots, long maxBytes) {
+    RecentOutcomes(Loop loop, int slots, long maxBytes, long maxSourceBytes) {
+        this.maxSourceBytes = maxSourceBytes;
         this.loop = loop;
         this.maxBytes = maxBytes;
         this.newest = new Page[slots];
@@ -106,11 +120,23 @@ final class RecentOutcomes {
                 newest[oldest.slot] = null;
             }
         }
+        while (!withSources.isEmpty() && (sourceBytes > maxSourceBytes || loop.hasElapsed(withSources.getFirst().sinceNs, KEPT))) {
+            Page oldest = withSources.removeFirst();
+            sourceBytes -= oldest.sourceBytes;
+            oldest.sourceBytes = 0;
+            oldest.sources = Map.of();
+            oldest.lostSources = true;
+        }
         long nowNs = loop.nowNs();
         for (Run run : runs) {
             Page page = pageFor(run, nowNs);
             bytes -= page.bytes();
+            long before = page.sourceBytes;
             run.outcomes().forEach(page::add);
+            sourceBytes += page.sourceBytes - before;
+            if (before == 0 && page.sourceBytes > 0) {
+                withSources.addLast(page);
+            }
             bytes += page.bytes();
         }
     }
@@ -120,7 +146,7 @@ final class RecentOutcomes {
         if (last != null
                 && last.from + last.size == run.from()
                 && nowNs - last.sinceNs < PAGE_SPAN.toNanos()
-                && last.bytes() < maxBytes / PAGES_IN_BUDGET) {
+                && last.bytes() + last.sourceBytes < maxBytes / PAGES_IN_BUDGET) {
             return last;
         }
         Page page = new Page(run.slot(), run.from(), nowNs);
@@ -129,6 +155,12 @@ final class RecentOutcomes {
         newest[run.slot()] = page;
         bytes += page.bytes();
         return page;
+    }
+
+    /** Whether an outcome that is known may have had a source, which is forgotten. */
+    boolean mayLackSource(int slot, long position) {
+        Map.Entry<Long, Page> before = bySlot.get(slot).floorEntry(position);
+        return before != null && before.getValue().lostSources;
     }
 
     Outcome at(int slot, long position) {

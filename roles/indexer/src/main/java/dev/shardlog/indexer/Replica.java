@@ -1,5 +1,8 @@
 package dev.shardlog.indexer;
 
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -99,7 +102,7 @@ final class Replica implements LocalCopy {
         this.bufferBytes = bufferBytes;
         this.duties = new Duties(false, false, false, false, 0, 1, applied);
         this.waiters = new Waiters(loop, around.name());
-        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2);
+        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2, bufferBytes);
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);
@@ -273,7 +276,7 @@ final class Replica implements LocalCopy {
     }
 
     /** The outcomes at these positions of this partition's shards, once they have been applied. */
-    CompletableFuture<List<Outcome>> outcomes(int[] shards, long[] positions) {
+    CompletableFuture<List<Outcome>> outcomes(int[] shards, long[] positions, DetailRoom room) {
         int[] slots = Arrays.stream(shards).map(this::slotOf).toArray();
         long[] floors = new long[applied.length];
         for (int i = 0; i < slots.length; i++) {
@@ -281,18 +284,35 @@ final class Replica implements LocalCopy {
         }
         feeds.hurry(applied, floors);
         return waiters.until(() -> Positions.reach(applied, floors)).thenCompose(reached -> {
-            Outcome[] found = new Outcome[slots.length];
-            Arrays.setAll(found, i -> outcomes.at(slots[i], positions[i]));
-            if (Arrays.stream(found).allMatch(Outcome::isKnown)) {
-                return CompletableFuture.completedFuture(List.of(found));
-            }
-            return run(lanes.apply(), () -> {
-                for (int i = 0; i < found.length; i++) {
-                    found[i] = found[i].isKnown() ? found[i] : applier.notedOutcome(slots[i], positions[i]);
+            Outcome[] recent = new Outcome[slots.length];
+            @Nullable Outcome[] found = new Outcome[slots.length];
+            int firstMissing = found.length;
+            for (int i = 0; i < found.length; i++) {
+                recent[i] = outcomes.at(slots[i], positions[i]);
+                if (recent[i].isKnown() && !(room.takesSources() && outcomes.mayLackSource(slots[i], positions[i]))) {
+                    found[i] = room.fit(recent[i]);
+                } else {
+                    firstMissing = Math.min(firstMissing, i);
                 }
-                return List.of(found);
-            });
+            }
+            CompletableFuture<Done> noted = new CompletableFuture<>();
+            readNoted(firstMissing, found.length, from -> applier.readNotedOutcomes(from, found, slots, positions, room), noted);
+            return noted.thenApply(done -> IntStream.range(0, found.length)
+                    .mapToObj(i -> found[i] instanceof Outcome known && known.isKnown() ? known : room.fit(recent[i]))
+                    .toList());
         });
+    }
+
+    /** In steps, so that writes and gets go on meanwhile. */
+    private void readNoted(int from, int end, IOFunction<Integer, Integer> step, CompletableFuture<Done> result) {
+        if (from == end) {
+            result.complete(Done.DONE);
+        } else {
+            loop.when(
+                    run(lanes.apply(), () -> step.apply(from)),
+                    next -> readNoted(next, end, step, result),
+                    result::completeExceptionally);
+        }
     }
 
     /** Runs a task on the apply lane, once every write below these positions has been applied. */

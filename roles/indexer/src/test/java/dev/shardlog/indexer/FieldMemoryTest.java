@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
@@ -52,6 +53,43 @@ class FieldMemoryTest {
         rig.awaitReady();
         assertThat(rig.count("t-*", ALL)).isEqualTo(40);
         assertThat(note(rig).problems()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "hang-14", failsWith = "indexing to go on")
+    void deletingTheIndexesWhoseFieldsDoNotFitLetsTheOthersGoOn() {
+        Rig rig = start(1, LITTLE_BYTES);
+        rig.appendAll(writes(0, 1, "a", 1));
+        rig.refresh("t-0");
+        rig.appendAll(writes(1, 2, "a", 1000));
+        rig.refresh("t-1");
+        rig.appendAll(writes(2, 3, "a", 3000));
+        rig.world.runUntil(
+                Duration.ofMinutes(1), "a problem", () -> !note(rig).problems().isEmpty());
+
+        rig.await(rig.indexes.delete("t-2", false));
+        rig.appendAll(writes(0, 1, "b", 1));
+
+        rig.world.runUntil(
+                Duration.ofMinutes(1),
+                "indexing to go on",
+                () -> note(rig).problems().isEmpty());
+        rig.refresh("t-0");
+        assertThat(rig.count("t-0", ALL)).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(id = "crash-4", failsWith = "the budgets together")
+    void anIndexersBudgetsAddUpToLessThanItsHeap() {
+        long heap = 1L << 30;
+        IndexerTuning tuning = IndexerTuning.forMachine(heap, heap * 2 / 3, 4);
+        assertThat(3 * tuning.bufferBytes()
+                        + tuning.cacheBytes()
+                        + tuning.searchBytes()
+                        + tuning.fieldBytes()
+                        + tuning.changedBytes())
+                .as("the budgets together")
+                .isLessThan(heap);
     }
 
     @Test

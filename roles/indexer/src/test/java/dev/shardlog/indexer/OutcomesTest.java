@@ -1,5 +1,9 @@
 package dev.shardlog.indexer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +141,58 @@ class OutcomesTest {
         rig.restart("indexer-1", new MemoryFolders());
         rig.restart("indexer-2", new MemoryFolders());
         assertThat(outcomes(acks)).containsExactly("CREATED 1");
+    }
+
+    /** Small updates of a document of 500 KB, which ask for it back. */
+    private List<Ack> updatesOfALargeDocument(int count, int flags) {
+        rig.create("shop", "{\"manual\":{\"type\":\"text\",\"index\":false}}");
+        outcomes(write(Op.UPSERT, "{'manual':'" + "boil ".repeat(100_000) + "','n':0}", 0));
+        return rig.appendAll(IntStream.rangeClosed(1, count)
+                .mapToObj(n -> write(Op.SET, "{'n':" + n + "}", Conditions.WITH_SOURCE | flags))
+                .toList());
+    }
+
+    private List<Outcome> withSources(List<Ack> acks) {
+        return rig.world.await(rig.client.documents().outcomes(acks, Duration.ofMinutes(1), true));
+    }
+
+    private static long detailBytes(List<Outcome> outcomes) {
+        return outcomes.stream().mapToLong(outcome -> outcome.detail().length).sum();
+    }
+
+    @Test
+    void largeSourcesPushOutNoOutcome() {
+        List<Ack> earlier = rig.appendAll(List.of(Write.upsert("orders", "a", "{}"), Write.upsert("orders", "b", "{}")));
+        List<Ack> acks = updatesOfALargeDocument(100, 0);
+
+        List<Outcome> found = withSources(acks);
+
+        assertThat(found).allMatch(outcome -> outcome.kind() == Outcome.Kind.UPDATED);
+        assertThat(new String(found.getLast().detail(), UTF_8)).endsWith("\"n\":100}");
+        assertThat(detailBytes(found)).isLessThan(8 << 20);
+        assertThat(outcomes(earlier)).containsOnly("ACCEPTED 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAnswerIsBoundedHoweverOftenItIsAskedForOneSource(boolean fromNotes) {
+        Ack ack = updatesOfALargeDocument(1, Conditions.KEYED).getFirst();
+        if (fromNotes) {
+            rebuildBoth();
+        }
+        List<Ack> acks = Collections.nCopies(100, ack);
+
+        assertThat(detailBytes(rig.world.await(rig.client.documents().outcomes(acks)))).isZero();
+        assertThat(detailBytes(withSources(acks))).isBetween(500_000L, 33L << 20);
+        assertThat(outcomes(acks)).containsOnly("UPDATED 2");
+    }
+
+    @Test
+    void aKeyedWriteKeepsItsSourceAfterMemoryHasLetItGo() {
+        List<Ack> acks = updatesOfALargeDocument(30, Conditions.KEYED);
+        outcomes(acks);
+        assertThat(new String(withSources(acks.subList(0, 1)).getFirst().detail(), UTF_8))
+                .endsWith("\"n\":1}");
     }
 
     private void rebuildBoth() {

@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.shardlog.testkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -83,6 +85,18 @@ class SearchMemoryTest {
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(kind));
         assertThat(rig.await(send("{'size':300}")).at("/hits/hits")).hasSize(300);
         assertThat(client.searching().memory().grantedBytes()).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "crash-6", failsWith = "a list of patterns is refused")
+    void aListOfPatternsHasALimit() {
+        rig.startAll().create("shop", "{}");
+        String patterns = joined(100_000, n -> "s*" + n);
+        assertThat(catchThrowable(() -> rig.search(patterns, "{}")))
+                .as("a list of patterns is refused before each is tried on every name, on the loop")
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        failure -> assertThat(failure.kind()).isIn(Failure.Kind.INVALID, Failure.Kind.TOO_LARGE));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -177,5 +178,18 @@ class SearchingTest {
                             Failure.class, it -> assertThat(it.kind()).isEqualTo(Failure.Kind.INVALID));
         }
         assertThat(rig.count("shop", "{\"match\":{\"t\":\"W1\"}}")).isOne();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-13", failsWith = "as in OpenSearch")
+    void aBoolOfOnlyExclusionsIgnoresItsMinimum() {
+        Rig shop = new Rig(1, 1, 1).startAll();
+        shop.append(Write.upsert("shop", "desk", "{\"in_stock\":true}"));
+        shop.append(Write.upsert("shop", "lamp", "{\"in_stock\":false}"));
+        shop.refresh("shop");
+        assertThat(shop.count("shop", """
+                        {"bool": {"should": [], "must_not": [{"term": {"in_stock": false}}], "minimum_should_match": 1}}"""))
+                .as("as in OpenSearch")
+                .isOne();
     }
 }

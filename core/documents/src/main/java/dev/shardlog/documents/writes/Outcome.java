@@ -60,7 +60,7 @@ public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
     }
 
     public String reason() {
-        return new String(detail, UTF_8);
+        return detail.length > 0 ? new String(detail, UTF_8) : "the reason is left out, since this request has too many";
     }
 
     @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DocumentTable implements Documents {
     /** A document that exists: it is pending, or else it has a place. */
     private record Found(
-            Row row, @Nullable Pending pending, @Nullable Place place) implements StoredDocument {
+            Row row, @Nullable Pending pending, @Nullable Place place, long[] readBytes) implements StoredDocument {
         @Override
         public long version() {
             return row.version();
@@ -51,6 +51,7 @@ final class DocumentTable implements Documents {
 
         @Override
         public Document whole() throws IOException {
+            readBytes[0] += row.textBytes();
             return row.with(
                     place == null
                             ? requireNonNull(pending).text
@@ -83,6 +84,8 @@ final class DocumentTable implements Documents {
     /** By shard, without notes. */
     private final Map<Integer, long[]> counts = new HashMap<>();
 
+    private final long[] readBytes = new long[1];
+
     private @Nullable Lookup last;
 
     DocumentTable(
@@ -98,8 +101,10 @@ final class DocumentTable implements Documents {
 
     @Override
     public @Nullable StoredDocument locate(String scope, String id) throws IOException {
-        last = lookUp(scope, id);
-        return last.found;
+        Lookup lookup = lookUp(scope, id);
+        last = lookup;
+        readBytes[0] += lookup.found == null ? 0 : lookup.found.row.bytes().length;
+        return lookup.found;
     }
 
     private Lookup lookUp(String scope, String id) throws IOException {
@@ -111,10 +116,10 @@ final class DocumentTable implements Documents {
         Key key = Key.of(scope, id);
         Pending waiting = pending.get(key);
         if (waiting != null) {
-            return new Lookup(scope, id, key, new Found(waiting.row, waiting, null));
+            return new Lookup(scope, id, key, new Found(waiting.row, waiting, null, readBytes));
         }
         Place place = shown.find(key);
-        return new Lookup(scope, id, key, place == null ? null : new Found(place.row(), null, place));
+        return new Lookup(scope, id, key, place == null ? null : new Found(place.row(), null, place, readBytes));
     }
 
     @Override
@@ -190,7 +195,7 @@ final class DocumentTable implements Documents {
                         .filter(each -> beforeMicros == EVERYTHING || Notes.hasExpired(each.row.seqNo(), beforeMicros))
                         .toList();
         for (Pending each : doomed) {
-            delete(new Found(each.row, each, null));
+            delete(new Found(each.row, each, null, readBytes));
             removed++;
         }
         for (TableSegment segment : shown.segments()) {
@@ -283,6 +288,10 @@ final class DocumentTable implements Documents {
             return written.mapping;
         }
         return scope.equals(Notes.INDEX) ? null : mappingsAtOpening.apply(scope);
+    }
+
+    long readBytes() {
+        return readBytes[0];
     }
 
     void setCount(int shard, long documents) {

@@ -229,6 +229,11 @@ public final class IndexStore {
         return table;
     }
 
+    /** How much of its {@link #documents} has been read so far. A small write to a large document reads all of it. */
+    public long readBytes() {
+        return table.readBytes();
+    }
+
     /** Whether writes should wait until a segment has been installed. */
     public boolean isFull() {
         return pending.bytes() >= options.pendingBytes() || shown.changedBytes() > options.changedBytes();

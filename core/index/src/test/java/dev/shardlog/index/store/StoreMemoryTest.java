@@ -29,7 +29,7 @@ class StoreMemoryTest {
     }
 
     private Copy copy(String properties) throws Exception {
-        byte[] mapping = ("{\"properties\":" + properties + "}").getBytes(UTF_8);
+        byte[] mapping = ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8);
         history.state =
                 history.state.apply(history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(mapping))));
         return new Copy(history, History.SHARDS, random, BUDGET, List.of());

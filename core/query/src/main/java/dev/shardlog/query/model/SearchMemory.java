@@ -29,6 +29,11 @@ public final class SearchMemory {
         return new SearchMemory(shareOf(Runtime.getRuntime().maxMemory()));
     }
 
+    /** What one request may reserve. */
+    public long mostForOne() {
+        return Math.min(MOST_FOR_ONE, totalBytes / 4 * 3);
+    }
+
     public static long shareOf(long heapBytes) {
         return heapBytes / 6;
     }
@@ -87,7 +92,7 @@ public final class SearchMemory {
         }
 
         public long limit() {
-            return Math.min(MOST_FOR_ONE, totalBytes / 4 * 3);
+            return mostForOne();
         }
 
         private void grow(long needed) {
