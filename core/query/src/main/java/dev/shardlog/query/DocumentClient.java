@@ -108,10 +108,6 @@ public final class DocumentClient {
         return outcomes(acks, OutcomeFinder.PATIENCE, false);
     }
 
-    public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience) {
-        return outcomes(acks, patience, true);
-    }
-
     /** @param withSources whether to bring those that the writes asked for. Past a limit, sources and reasons are left out */
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, boolean withSources) {
         return access.begin().thenCompose(ready -> outcomes.find(acks, patience, withSources));

@@ -35,7 +35,8 @@ public final class IndexerMessages {
      * @param detailBytes room for their reasons and sources. Those past it are left out
      */
     @WireName("indexer.get-outcomes")
-    public record GetOutcomes(List<Places> partitions, boolean withSources, long detailBytes) implements Request<Outcomes> {}
+    public record GetOutcomes(List<Places> partitions, boolean withSources, long detailBytes)
+            implements Request<Outcomes> {}
 
     /** Where some writes of one partition lie, pair by pair. */
     public record Places(int[] shards, long[] positions) {}

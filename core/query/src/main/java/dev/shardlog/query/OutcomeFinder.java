@@ -1,9 +1,9 @@
 package dev.shardlog.query;
 
-import dev.shardlog.protocol.Limits;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.writes.Outcome;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Limits;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Futures;
@@ -106,8 +106,8 @@ final class OutcomeFinder {
         byPartition.forEach((id, places) -> {
             Question question = questions.computeIfAbsent(
                     state.layout().replicasOf(acks.get(places.getFirst()).shard()),
-                    names ->
-                            new Question(names, new IndexerMessages.GetOutcomes(new ArrayList<>(), false, 0), new ArrayList<>()));
+                    names -> new Question(
+                            names, new IndexerMessages.GetOutcomes(new ArrayList<>(), false, 0), new ArrayList<>()));
             question.places.addAll(places);
             question.request
                     .partitions()

@@ -1,8 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -23,7 +20,10 @@ import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOSupplier;
@@ -149,7 +149,9 @@ final class Applier {
             Decoded known = unfinished.remove(work.slot());
             List<LogRecord> records;
             try {
-                records = known != null && known.slice().equals(work.slice()) ? known.records() : work.slice().records().get();
+                records = known != null && known.slice().equals(work.slice())
+                        ? known.records()
+                        : work.slice().records().get();
             } catch (Failure damaged) {
                 LOG.warn("reading shard {} again: {}", partition.shards().get(work.slot()), damaged.getMessage());
                 unreadable.add(work.slot());

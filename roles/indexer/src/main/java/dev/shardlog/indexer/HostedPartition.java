@@ -118,7 +118,7 @@ final class HostedPartition {
                                     bufferBytes,
                                     this::ended);
                             segments = new SegmentScrubber(around.loop(), around.chores(), replica);
- segments.start();
+                            segments.start();
                             // With a copy lost, the next loss may need the snapshot. New copies are too many to read it
                             // each.
                             if (recovery.wasReplacedByPeer()

@@ -204,7 +204,10 @@ public final class Indexer {
                 to++;
             }
             runs.add(copy.replica()
-                    .outcomes(Arrays.copyOfRange(shards, from, to), Arrays.copyOfRange(places.positions(), from, to), room));
+                    .outcomes(
+                            Arrays.copyOfRange(shards, from, to),
+                            Arrays.copyOfRange(places.positions(), from, to),
+                            room));
         }
         return runs;
     }

@@ -120,7 +120,8 @@ final class RecentOutcomes {
                 newest[oldest.slot] = null;
             }
         }
-        while (!withSources.isEmpty() && (sourceBytes > maxSourceBytes || loop.hasElapsed(withSources.getFirst().sinceNs, KEPT))) {
+        while (!withSources.isEmpty()
+                && (sourceBytes > maxSourceBytes || loop.hasElapsed(withSources.getFirst().sinceNs, KEPT))) {
             Page oldest = withSources.removeFirst();
             sourceBytes -= oldest.sourceBytes;
             oldest.sourceBytes = 0;

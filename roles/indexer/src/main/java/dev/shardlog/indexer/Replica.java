@@ -1,8 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.stream.IntStream;
-import org.apache.lucene.util.IOFunction;
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Partition;
@@ -29,7 +26,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open copy of one partition. Applying has a lane of its own, so a get never waits for a segment. For each shard, neither
@@ -296,7 +296,11 @@ final class Replica implements LocalCopy {
                 }
             }
             CompletableFuture<Done> noted = new CompletableFuture<>();
-            readNoted(firstMissing, found.length, from -> applier.readNotedOutcomes(from, found, slots, positions, room), noted);
+            readNoted(
+                    firstMissing,
+                    found.length,
+                    from -> applier.readNotedOutcomes(from, found, slots, positions, room),
+                    noted);
             return noted.thenApply(done -> IntStream.range(0, found.length)
                     .mapToObj(i -> found[i] instanceof Outcome known && known.isKnown() ? known : room.fit(recent[i]))
                     .toList());

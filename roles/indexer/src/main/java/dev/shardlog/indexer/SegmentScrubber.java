@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import org.jspecify.annotations.Nullable;
 import dev.shardlog.index.store.IndexFiles;
 import dev.shardlog.index.store.StoredSegment;
 import dev.shardlog.runtime.Loop;
@@ -11,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a replica's segments against their checksums, one after another, for as long as it is open. So damage to bytes
@@ -40,14 +40,12 @@ final class SegmentScrubber {
     }
 
     private void restAfter(long bytes) {
-        loop.schedule(
-                LEAST_PAUSE.plusMillis(bytes / BYTES_PER_MILLISECOND),
-                () -> {
-                    Replica replica = open;
-                    if (replica != null) {
-                        loop.when(replica.run(lane, () -> checkNext(replica)), this::restAfter, ended -> {});
-                    }
-                });
+        loop.schedule(LEAST_PAUSE.plusMillis(bytes / BYTES_PER_MILLISECOND), () -> {
+            Replica replica = open;
+            if (replica != null) {
+                loop.when(replica.run(lane, () -> checkNext(replica)), this::restAfter, ended -> {});
+            }
+        });
     }
 
     void stop() {

@@ -1,10 +1,10 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Condition;
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;

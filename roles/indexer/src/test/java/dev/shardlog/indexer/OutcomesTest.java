@@ -1,9 +1,5 @@
 package dev.shardlog.indexer;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,10 +11,14 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomesTest {
     private final Rig rig = new Rig(1, 2, 2).startAll();
@@ -162,7 +162,8 @@ class OutcomesTest {
 
     @Test
     void largeSourcesPushOutNoOutcome() {
-        List<Ack> earlier = rig.appendAll(List.of(Write.upsert("orders", "a", "{}"), Write.upsert("orders", "b", "{}")));
+        List<Ack> earlier =
+                rig.appendAll(List.of(Write.upsert("orders", "a", "{}"), Write.upsert("orders", "b", "{}")));
         List<Ack> acks = updatesOfALargeDocument(100, 0);
 
         List<Outcome> found = withSources(acks);
@@ -182,7 +183,8 @@ class OutcomesTest {
         }
         List<Ack> acks = Collections.nCopies(100, ack);
 
-        assertThat(detailBytes(rig.world.await(rig.client.documents().outcomes(acks)))).isZero();
+        assertThat(detailBytes(rig.world.await(rig.client.documents().outcomes(acks))))
+                .isZero();
         assertThat(detailBytes(withSources(acks))).isBetween(500_000L, 33L << 20);
         assertThat(outcomes(acks)).containsOnly("UPDATED 2");
     }

@@ -1,10 +1,9 @@
 package dev.shardlog.indexer;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.shardlog.testkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shardlog.cluster.Partition;
 import dev.shardlog.documents.mapping.Analysis;
@@ -20,6 +19,7 @@ import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;

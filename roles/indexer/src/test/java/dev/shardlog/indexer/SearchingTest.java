@@ -1,12 +1,12 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -188,8 +188,6 @@ class SearchingTest {
         shop.append(Write.upsert("shop", "lamp", "{\"in_stock\":false}"));
         shop.refresh("shop");
         assertThat(shop.count("shop", """
-                        {"bool": {"should": [], "must_not": [{"term": {"in_stock": false}}], "minimum_should_match": 1}}"""))
-                .as("as in OpenSearch")
-                .isOne();
+                        {"bool": {"should": [], "must_not": [{"term": {"in_stock": false}}], "minimum_should_match": 1}}""")).as("as in OpenSearch").isOne();
     }
 }

@@ -60,7 +60,9 @@ public record Outcome(Kind kind, long version, long seqNo, byte[] detail) {
     }
 
     public String reason() {
-        return detail.length > 0 ? new String(detail, UTF_8) : "the reason is left out, since this request has too many";
+        return detail.length > 0
+                ? new String(detail, UTF_8)
+                : "the reason is left out, since this request has too many";
     }
 
     @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.

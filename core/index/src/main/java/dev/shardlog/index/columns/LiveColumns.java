@@ -156,8 +156,8 @@ public final class LiveColumns implements AutoCloseable {
     private static ColumnWriter writerOf(SegmentColumns segment, String field, boolean hasTerms) throws IOException {
         ColumnWriter writer = segment.writers.get(field);
         if (writer == null) {
-            writer = new ColumnWriter(segment,
-                    Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
+            writer = new ColumnWriter(
+                    segment, Column.load(new BuiltValues(segment.reader(), field, BuiltValues.Form.of(hasTerms))));
             segment.writers.put(field, writer);
         }
         return writer;

@@ -66,7 +66,8 @@ final class BatchCost {
         long more = Math.min(sourceBytes * shape.ways / LEAST_SOURCE_BYTES, shape.fieldsLeft);
         shape.fieldsLeft -= more;
         fields += more;
-        heapBytes += sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
+        heapBytes +=
+                sourceBytes * shape.ways * HEAP_OF_VALUES + (long) row.textBytes() * shape.analysers * HEAP_OF_TEXT;
     }
 
     boolean isFull() {

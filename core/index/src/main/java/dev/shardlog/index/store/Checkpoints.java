@@ -1,6 +1,5 @@
 package dev.shardlog.index.store;
 
-import org.apache.lucene.util.IORunnable;
 import dev.shardlog.index.sources.Row;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IORunnable;
 
 /**
  * Writes a partition's checkpoints, one at a time, and reads them back into its table. For each segment, a checkpoint adds a
@@ -124,7 +124,12 @@ final class Checkpoints {
      *
      * @param makeRoom called after each changed row
      */
-    record Target(SegmentBuilder builder, DocumentTable table, ShownDocuments shown, PendingDocuments pending, IORunnable makeRoom) {}
+    record Target(
+            SegmentBuilder builder,
+            DocumentTable table,
+            ShownDocuments shown,
+            PendingDocuments pending,
+            IORunnable makeRoom) {}
 
     /**
      * Adds some of a checkpoint's shards to a table that lacks them.

@@ -165,7 +165,8 @@ final class DocumentTable implements Documents {
         } else if (mayChangeInPlace(row)) {
             shown.change(place, row, mapping);
         } else {
-            pending.add(row.key(), row, place.segment().reader.entry(place.doc()).text(old.row), row.seqNo());
+            pending.add(
+                    row.key(), row, place.segment().reader.entry(place.doc()).text(old.row), row.seqNo());
         }
     }
 
@@ -262,7 +263,9 @@ final class DocumentTable implements Documents {
 
     /** A later row may have fields that are not known here yet, whose columns could not be put right. */
     private boolean canShow(Row offered, Row wanted) {
-        return offered.hasTextOf(wanted) && offered.seqNo() <= wanted.seqNo() && (offered.isSameAs(wanted) || mayChangeInPlace(wanted));
+        return offered.hasTextOf(wanted)
+                && offered.seqNo() <= wanted.seqNo()
+                && (offered.isSameAs(wanted) || mayChangeInPlace(wanted));
     }
 
     private void learn(Mapping mapping, int shard) {

@@ -1,6 +1,7 @@
 package dev.shardlog.index.store;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.shardlog.documents.writes.Documents;
 import dev.shardlog.index.columns.LiveColumns;
 import dev.shardlog.index.columns.View;
@@ -181,7 +182,12 @@ public final class IndexStore {
     }
 
     private void restore(Checkpoint checkpoint, String name, List<Integer> shards, boolean whole) throws IOException {
-        checkpoints.restore(checkpoint, name, shards, new Checkpoints.Target(builder, table, shown, pending, whole ? () -> {} : this::relieveWhileRegrouping), whole);
+        checkpoints.restore(
+                checkpoint,
+                name,
+                shards,
+                new Checkpoints.Target(builder, table, shown, pending, whole ? () -> {} : this::relieveWhileRegrouping),
+                whole);
         checkpoint.shards().forEach((shard, saved) -> {
             if (shards.contains(shard)) {
                 opened[options.shards().indexOf(shard)] = saved.position();
@@ -313,7 +319,8 @@ public final class IndexStore {
     public @Nullable SegmentJob freeze(long bytes, long heapBytes) {
         return planner.isCrowded()
                 ? null
-                : planner.freeze(Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), heapBytes, byShard(tally.positions()));
+                : planner.freeze(
+                        Math.clamp(bytes, LEAST_JOB_BYTES, MOST_JOB_BYTES), heapBytes, byShard(tally.positions()));
     }
 
     /** See {@link StoreOptions#batchBytes}. */

@@ -176,7 +176,8 @@ final class SegmentPlanner {
         String id = files.newId();
         reliefs.add(id);
         StoredSegment stored = fullest.stored.retain();
-        return new SegmentJob(cost.fields(), cost.heapBytes(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
+        return new SegmentJob(
+                cost.fields(), cost.heapBytes(), () -> builder.invert(id, withTexts(chosen, stored), searchable));
     }
 
     private static List<SegmentBuilder.Input> withTexts(List<Changed> chosen, StoredSegment stored) throws IOException {

@@ -30,15 +30,15 @@ class StoreMemoryTest {
 
     private Copy copy(String properties) throws Exception {
         byte[] mapping = ("{\"mappings\":{\"properties\":" + properties + "}}").getBytes(UTF_8);
-        history.state =
-                history.state.apply(history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(mapping))));
+        history.state = history.state.apply(
+                history.mappings.extend(history.state, "shop", MappingJson.parse(Json.read(mapping))));
         return new Copy(history, History.SHARDS, random, BUDGET, List.of());
     }
 
     private void fill(Copy copy, int documents, IntFunction<String> source) throws IOException {
         for (int n = 0; n < documents; n++) {
-history.append(Write.upsert("shop", "id-" + n, source.apply(n)));
-}
+            history.append(Write.upsert("shop", "id-" + n, source.apply(n)));
+        }
         copy.apply(Integer.MAX_VALUE);
     }
 
@@ -87,7 +87,8 @@ history.append(Write.upsert("shop", "id-" + n, source.apply(n)));
 
     @Test
     void theRowsOfAJoinedPartition() throws Exception {
-        Copy whole = copy("{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
+        Copy whole = copy(
+                "{\"stock\":{\"type\":\"long\"},\"note\":{\"type\":\"keyword\",\"index\":false,\"doc_values\":false}}");
         fill(whole, DOCUMENTS, doc -> "{\"stock\":0,\"note\":\"" + "x".repeat(500) + "\"}");
         whole.settle();
         List<Copy> halves = new ArrayList<>();
@@ -95,8 +96,8 @@ history.append(Write.upsert("shop", "id-" + n, source.apply(n)));
             halves.add(new Copy(history, List.of(shard), random, BUDGET, List.of(whole)));
         }
         for (int n = 0; n < DOCUMENTS; n++) {
-history.append(Write.add("shop", "id-" + n, "{\"stock\":1}"));
-}
+            history.append(Write.add("shop", "id-" + n, "{\"stock\":1}"));
+        }
         for (Copy half : halves) {
             half.apply(Integer.MAX_VALUE);
             assertThat(half.store.changedBytes()).isBetween(BUDGET / 2, BUDGET);

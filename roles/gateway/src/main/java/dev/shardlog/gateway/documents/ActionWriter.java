@@ -84,7 +84,8 @@ final class ActionWriter {
         List<Item> items =
                 request.items().stream().filter(item -> item.ack != null).toList();
         List<Ack> acks = items.stream().map(item -> requireNonNull(item.ack)).toList();
-        return documents.outcomes(acks, timeToAnswer(request)).thenApply(outcomes -> {
+        boolean withSources = items.stream().anyMatch(item -> item.action.source() != null);
+        return documents.outcomes(acks, timeToAnswer(request), withSources).thenApply(outcomes -> {
             IntStream.range(0, items.size()).forEach(i -> items.get(i).outcome = outcomes.get(i));
             return acks;
         });

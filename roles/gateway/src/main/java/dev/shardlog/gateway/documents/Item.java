@@ -64,11 +64,7 @@ final class Item {
             return cause.kind() == Failure.Kind.UNKNOWN ? unknown(cause.getMessage()) : ApiError.of(cause);
         }
         return switch (outcome.kind()) {
-            case CREATED, UPDATED, DELETED, NOOP ->
-                unrefreshed
-                        ? unknown("the write is applied, at position " + ack.position() + " of shard " + ack.shard()
-                                + ", but the metadata did not store its refresh in time, so a search may miss it")
-                        : null;
+            case CREATED, UPDATED, DELETED, NOOP -> whyIncomplete(ack);
             case NOT_FOUND ->
                 action.verb() == Action.Verb.DELETE
                         ? null
@@ -80,6 +76,22 @@ final class Item {
                 unknown("the write is durable at position " + ack.position() + " of shard " + ack.shard()
                         + ", but no replica can tell what it did");
         };
+    }
+
+    /** Null if a write that was applied got all else that its request asked for. */
+    private @Nullable ApiError whyIncomplete(Ack at) {
+        String applied = "the write is applied, at position " + at.position() + " of shard " + at.shard();
+        if (action.source() != null && outcome.detail().length == 0) {
+            // A resend would meet the same limit.
+            return ApiError.of(
+                    500,
+                    ApiError.of(Failure.unknown(applied)).error().type(),
+                    applied + ", but its [_source] is left out, since the documents of this request pass the limit on"
+                            + " what writes return; ask for it in smaller requests");
+        }
+        return unrefreshed
+                ? unknown(applied + ", but the metadata did not store its refresh in time, so a search may miss it")
+                : null;
     }
 
     /** Clients send a request again after a 503, and without a key that would be a second write. They do not after a 500. */

@@ -1,0 +1,41 @@
+package dev.shardlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ReturnedSourcesTest {
+    private static final int UPDATES = 80;
+
+    @Test
+    void updatesPastTheLimitOnSourcesAreAppliedAndSaySo() {
+        Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
+        Http http = new Http(scene.cluster, "shop");
+        http.await("PUT /shop", "{\"mappings\":{\"properties\":{\"manual\":{\"type\":\"text\",\"index\":false}}}}");
+        http.await("PUT /shop/_doc/a", "{\"manual\":\"" + "boil ".repeat(100_000) + "\",\"n\":0}");
+
+        JsonNode items = http.await(
+                        "POST /shop/_bulk",
+                        IntStream.rangeClosed(1, UPDATES)
+                                .mapToObj(n ->
+                                        "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{\"n\":" + n + "},\"_source\":\"n\"}\n")
+                                .collect(Collectors.joining()))
+                .get("items");
+
+        for (int n = 1; n <= UPDATES; n++) {
+            JsonNode item = items.get(n - 1).get("update");
+            if (item.get("status").intValue() == 200) {
+                assertThat(item.at("/get/_source/n").intValue()).isEqualTo(n);
+            } else {
+                assertThat(item.at("/error/reason").asString()).contains("is applied", "[_source] is left out");
+            }
+        }
+        assertThat(items.findValuesAsString("status")).containsOnly("200", "500");
+        assertThat(http.await("GET /shop/_doc/a", "").at("/_source/n").intValue())
+                .isEqualTo(UPDATES);
+    }
+}
