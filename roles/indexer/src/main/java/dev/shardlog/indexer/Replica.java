@@ -302,7 +302,10 @@ final class Replica implements LocalCopy {
                     from -> applier.readNotedOutcomes(from, found, slots, positions, room),
                     noted);
             return noted.thenApply(done -> IntStream.range(0, found.length)
-                    .mapToObj(i -> found[i] instanceof Outcome known && known.isKnown() ? known : room.fit(recent[i]))
+                    .mapToObj(i -> Stream.ofNullable(found[i])
+                            .filter(Outcome::isKnown)
+                            .findAny()
+                            .orElseGet(() -> room.fit(recent[i])))
                     .toList());
         });
     }
