@@ -72,6 +72,7 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     final Set<String> silent = new TreeSet<>();
     final Map<Address, String> metadataWaits = new LinkedHashMap<>();
     final Deque<Runnable> beforeCommits = new ArrayDeque<>();
+    final Deque<Runnable> beforeReads = new ArrayDeque<>();
     final List<Runnable> heldAppends = new ArrayList<>();
     ClusterState state = ClusterState.UNCREATED;
     boolean metadataDown;
@@ -266,6 +267,9 @@ final class FakeCluster implements Metadata, ClusterCalls, Network {
     public CompletableFuture<Excerpt> read(int shard, long from, int maxBytes, Duration wait) {
         return later(true, () -> {
             lastWait = wait;
+            if (!beforeReads.isEmpty()) {
+                beforeReads.remove().run();
+            }
             if (excerpt != null) {
                 return excerpt;
             }

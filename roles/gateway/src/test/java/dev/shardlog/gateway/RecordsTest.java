@@ -95,16 +95,25 @@ class RecordsTest {
         assertThat(served.api.read(0, 7, 10, Duration.ZERO).join().next()).isEqualTo(7);
     }
 
+    private static void cleanUp(FakeCluster cluster) {
+        for (String indexer : List.of("indexer-1", "indexer-2")) {
+            cluster.apply(new ConsumerCommand.Pass(indexer, 0, Map.of(0, 8L)));
+        }
+        cluster.apply(new ChainCommand.Trim(
+                List.of(new SegmentId(0, 1, 1)), cluster.state().settings().retentionMillis()));
+    }
+
+    @Test
+    void aReadFromTheHeadFollowsTheHeadWhenCleanupMovesIt() {
+        writeAcrossAJoin();
+        served.change(cluster -> cluster.beforeReads.add(() -> cleanUp(cluster)));
+        assertThat(read("").at("/records/0/position").asLong(-1)).isEqualTo(5);
+    }
+
     @Test
     void aPositionThatWasCleanedUpIsGoneAndNotSkipped() {
         writeAcrossAJoin();
-        served.change(cluster -> {
-            for (String indexer : List.of("indexer-1", "indexer-2")) {
-                cluster.apply(new ConsumerCommand.Pass(indexer, 0, Map.of(0, 8L)));
-            }
-            cluster.apply(new ChainCommand.Trim(
-                    List.of(new SegmentId(0, 1, 1)), cluster.state().settings().retentionMillis()));
-        });
+        served.change(RecordsTest::cleanUp);
         served.get("/_log/shards/0/records?from=4").isRefusal(410, "cleaned up");
         assertThat(read("").requiredAt("/records/0/position").longValue()).isEqualTo(5);
     }

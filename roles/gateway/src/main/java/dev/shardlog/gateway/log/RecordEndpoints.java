@@ -29,6 +29,7 @@ import tools.jackson.core.JsonGenerator;
 public final class RecordEndpoints {
     static final int MAX_READS = 4096;
 
+    private static final long HEAD = -1;
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     private static final int DEFAULT_LIMIT = 1000;
     private static final int MAX_LIMIT = 100_000;
@@ -56,7 +57,7 @@ public final class RecordEndpoints {
 
     public CompletableFuture<Reply> read(ApiCall call) {
         Shard shard = Surveyor.known(metadata).shard(call.shard());
-        long from = call.number("from", 0, shard.chain().head());
+        long from = call.number("from", 0, HEAD);
         int limit = (int) Math.min(MAX_LIMIT, call.number("limit", 1, DEFAULT_LIMIT));
         Duration wait = call.duration("wait", MAX_WAIT);
         boolean packed = call.headers().get("Accept", "").contains(LogPage.MEDIA_TYPE);
@@ -65,7 +66,7 @@ public final class RecordEndpoints {
         }
         int wanted = Math.min(limit * GUESSED_RECORD_BYTES, SHARED_BYTES / (reads + 1));
         int pageBytes = Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-        CompletableFuture<Excerpt> read = cluster.read(shard.number(), from, pageBytes, wait);
+        CompletableFuture<Excerpt> read = from == HEAD ? readFromHead(shard.number(), pageBytes, wait) : cluster.read(shard.number(), from, pageBytes, wait);
         reads++;
         return read.thenCompose(found -> {
                     MemoryQueue.Grant room = oversized.tryTake(found.bytes() - pageBytes);
@@ -81,6 +82,15 @@ public final class RecordEndpoints {
                             .whenComplete((reply, error) -> room.release());
                 })
                 .whenComplete((reply, error) -> reads--);
+    }
+
+    /** Cleanup may move the head meanwhile. The reader asked for no position, so none that it wanted is gone. */
+    private CompletableFuture<Excerpt> readFromHead(int shard, int pageBytes, Duration wait) {
+        long head = metadata.state().shard(shard).chain().head();
+        return cluster.read(shard, head, pageBytes, wait).exceptionallyCompose(error ->
+                Failure.of(error).kind() == Failure.Kind.GONE && metadata.state().shard(shard).chain().head() > head
+                        ? readFromHead(shard, pageBytes, wait)
+                        : CompletableFuture.failedFuture(error));
     }
 
     private static Reply render(LogPage page) {
