@@ -10,4 +10,6 @@
 
 **Test.** `ClusterClockTest.aNodeThatReachesTwoHostsNeverTakesTheWrongOnesTime`.
 
-**Cost.** If every node restarts while one of three hosts is down and another's clock is wrong, takeovers wait until either is mended. Health says that they wait for clocks.
+**The fix's own bug.** A new tester found that hosts whose nodes had been removed still counted, so a cluster that had shrunk to one host never learned the time after a restart. They no longer do: `hostsWhoseNodesAreGoneForGoodAreNotWaitedFor`.
+
+**Cost.** After a restart of every running node, takeovers wait until two hosts agree on the time, or the missing hosts' nodes are declared lost. Health says that they wait for clocks.

@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import dev.shardlog.runtime.Request;
@@ -138,8 +139,14 @@ public final class ClusterClock {
         return chosen;
     }
 
+    /** A host whose nodes are down may return to outvote the others. One whose nodes are removed or lost will not. */
     private static boolean spansHosts(Collection<Member> members) {
-        return members.stream().map(ClusterClock::hostOf).distinct().count() >= QUORUM;
+        return members.stream()
+                        .filter(member -> member.liveness() != Liveness.LOST)
+                        .map(ClusterClock::hostOf)
+                        .distinct()
+                        .count()
+                >= QUORUM;
     }
 
     private static String hostOf(Member member) {

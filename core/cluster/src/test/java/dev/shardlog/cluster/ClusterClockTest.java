@@ -50,6 +50,11 @@ class ClusterClockTest {
      * @param othersKnow whether the other nodes have run since before that
      */
     private static OptionalLong errorOfNewNode(Duration wrongBy, int nodesOnB, boolean othersKnow) {
+        return errorOfNewNode(wrongBy, nodesOnB, othersKnow, Liveness.UP, Liveness.DOWN);
+    }
+
+    private static OptionalLong errorOfNewNode(
+            Duration wrongBy, int nodesOnB, boolean othersKnow, Liveness onA, Liveness onC) {
         World world = new World(1);
         SimNode node = world.start("new");
         Draft draft = new Draft(ClusterState.UNCREATED, false);
@@ -58,7 +63,7 @@ class ClusterClockTest {
                         Stream.of("a1", "a2", "c1"), Stream.of("b1", "b2").limit(nodesOnB))
                 .toList()) {
             String host = name.substring(0, 1);
-            Liveness liveness = host.equals("c") ? Liveness.DOWN : Liveness.UP;
+            Liveness liveness = host.equals("a") ? onA : host.equals("c") ? onC : Liveness.UP;
             members.put(
                     name, new Member(name, Role.BROKER, host, "", new Address(host, members.size()), "", 1, liveness));
         }
@@ -92,6 +97,14 @@ class ClusterClockTest {
         assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, true)).hasValue(0);
         assertThat(errorOfNewNode(Duration.ofHours(hours), nodesOnB, false)).isEmpty();
         assertThat(errorOfNewNode(Duration.ZERO, nodesOnB, false)).hasValue(0);
+    }
+
+    @Test
+    void hostsWhoseNodesAreGoneForGoodAreNotWaitedFor() {
+        assertThat(errorOfNewNode(Duration.ZERO, 2, false, Liveness.LOST, Liveness.LOST))
+                .hasValue(0);
+        assertThat(errorOfNewNode(Duration.ZERO, 2, false, Liveness.DOWN, Liveness.DOWN))
+                .isEmpty();
     }
 
     @Test

@@ -66,7 +66,9 @@ public final class RecordEndpoints {
         }
         int wanted = Math.min(limit * GUESSED_RECORD_BYTES, SHARED_BYTES / (reads + 1));
         int pageBytes = Math.clamp(wanted, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
-        CompletableFuture<Excerpt> read = from == HEAD ? readFromHead(shard.number(), pageBytes, wait) : cluster.read(shard.number(), from, pageBytes, wait);
+        CompletableFuture<Excerpt> read = from == HEAD
+                ? readFromHead(shard.number(), pageBytes, wait)
+                : cluster.read(shard.number(), from, pageBytes, wait);
         reads++;
         return read.thenCompose(found -> {
                     MemoryQueue.Grant room = oversized.tryTake(found.bytes() - pageBytes);
@@ -87,8 +89,9 @@ public final class RecordEndpoints {
     /** Cleanup may move the head meanwhile. The reader asked for no position, so none that it wanted is gone. */
     private CompletableFuture<Excerpt> readFromHead(int shard, int pageBytes, Duration wait) {
         long head = metadata.state().shard(shard).chain().head();
-        return cluster.read(shard, head, pageBytes, wait).exceptionallyCompose(error ->
-                Failure.of(error).kind() == Failure.Kind.GONE && metadata.state().shard(shard).chain().head() > head
+        return cluster.read(shard, head, pageBytes, wait)
+                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.GONE
+                                && metadata.state().shard(shard).chain().head() > head
                         ? readFromHead(shard, pageBytes, wait)
                         : CompletableFuture.failedFuture(error));
     }
