@@ -1,11 +1,18 @@
 # hang-12: long work starts again, and never ends
 
-**Open. No fix has been tried.** Found by the testers of the index and of suspects, who were models, and in the project's own records.
+**Partly open.** Found by the testers of the index and of suspects, who were models, and in the project's own records.
 
-| How it shows | Cause |
-|---|---|
-| After a coordinator's restart, a long-dead indexer gets its copies and its hold on cleanup back, and a stalled build is never given up | `Fleet.Watch` and `BuildDeadline` keep their clocks in memory |
-| A join of many partitions is outrun by their snapshots, in some runs | `Seeding.run` |
-| A drain starts again at each restart of a broker | `CopyCommand.AdoptCopy` refuses the whole copy |
+## Fixed: a restarted coordinator forgot its clocks
 
-**Test.** `ReplicaMoverTest.anIndexerThatWasGivenUpGetsNothingBackFromANewCoordinator`, expected to fail. The join and the drain have none.
+A long-dead indexer got its copies and its hold on cleanup back, and a stalled build was never given up, because `Fleet` and `BuildDeadline` counted in memory. `Stopwatches` now stores each whole minute
+of such a wait, and the next coordinator counts on. A stored date would have let one wrong clock give up an indexer at once.
+
+It costs a commit a minute while something waits. A coordinator that never runs for a minute counts nothing, and a new one forgets that a build's patience had been doubled.
+The tests are the last two of `ReplicaMoverTest`.
+
+## Open, and not tried
+
+| How it shows | Cause | Test |
+|---|---|---|
+| A drain to the brokers starts its copies again at each restart of one of them | `CopyCommand.AdoptCopy` refuses the whole copy, since the new run would not know that its disk may lack it | `ChangesTest.aDrainEndsWhileOneBrokerKeepsRestarting`, expected to fail |
+| A join of many partitions is outrun by their snapshots, in some runs | `Seeding.run` reads every manifest first, and downloads in turn, so later parents' files are gone by then | None |

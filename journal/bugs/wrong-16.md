@@ -1,11 +1,20 @@
 # wrong-16: the console shows false figures in an outage
 
-**Open. No fix has been tried.** Found by the tester of the console, a model.
+**Found by** the tester of the console, a model. The cause throughout was that something unknown was shown as zero, or as current.
 
-**How it shows.** With the metadata or every indexer down, it shows "Documents: 0" and no warning of rejections. With the writers down, a stalled consumer's lag falls. After `down` and `up`, that consumer "holds back 0 B".
-Health says that shards fall back when that is excluded. Old results stay under the form, a silent node keeps its green dots, and the chart's marks use the browser's clock.
+| How it showed | Now |
+|---|---|
+| "Documents: 0", and no warning of rejections, with the metadata or every indexer down | A partition is marked `unreported`, and the console and `status` say that both are unknown |
+| A stalled consumer's lag fell with the writers down, and it "held back 0 B" after a restart | `lag_partial` and `bytes_partial` mark lower bounds, in the console and in `consumers` |
+| Health said "shards fall back meanwhile" when that was excluded | It says that none may be fallen back to |
+| Old results stayed under the form | They go when the form changes, or another order comes |
+| A silent node kept its green dots | They turn to unknown |
+| The chart placed the history's marks by the browser's clock | It uses the status's own time |
 
-**Cause.** What is unknown is shown as zero, or as current. The first figures are already wrong in `GET /_cluster/status`: `LayoutViews` counts 0 for a partition with no report, and
-`ConsumerEndpoints` takes the open segment's start for a tail that nobody gave.
+**A wrong guess.** The first test wanted null for an unknown count. Java clients of 0.3.0 read those fields as numbers, so they stay, with a flag beside them.
 
-**Test.** `HealthTest.theStatusDoesNotCountZeroDocumentsWhileNoIndexerAnswers`, expected to fail. The other figures have none.
+**Tests.** `HealthTest.theStatusSaysWhichFiguresAreUnknown`, and in Chromium `ConsoleTest.whatIsUnknownIsNotShownAsZeroOrAsCurrent`. The words in health and the chart's clock have none.
+
+**Cost.** Three records of the Java client have more components, which breaks only code that constructs them.
+
+**Left.** `/metrics` still gives these lower bounds with no flag.

@@ -1,6 +1,7 @@
 package dev.shardlog.client.api;
 
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Printable;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -15,7 +16,7 @@ public record ApiError(Detail error, int status) {
     public record Cause(String type, String reason) {}
 
     public static ApiError of(int status, String type, String reason) {
-        String brief = shortened(reason);
+        String brief = shortened(Printable.withoutSecrets(reason));
         return new ApiError(new Detail(List.of(new Cause(type, brief)), type, brief), status);
     }
 

@@ -15,6 +15,8 @@ public record ConsumerList(List<ConsumerView> consumers) {
      * @param overdueBytes the part of that whose retention has passed
      * @param positions for each shard, the first position that it still needs
      * @param owner the name of the token that may commit it
+     * @param lagPartial whether a tail is not known
+     * @param bytesPartial whether it also needs segments whose size is not known
      */
     public record ConsumerView(
             String name,
@@ -23,7 +25,9 @@ public record ConsumerList(List<ConsumerView> consumers) {
             long heldBytes,
             long overdueBytes,
             Map<Integer, Long> positions,
-            @Nullable String owner) {}
+            @Nullable String owner,
+            boolean lagPartial,
+            boolean bytesPartial) {}
 
     /** The body of {@code POST /_log/consumers/NAME/_commit}. */
     public record Commit(Map<Integer, Long> positions) {}

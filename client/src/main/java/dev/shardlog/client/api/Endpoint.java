@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.host.Tls;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Printable;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,12 +54,14 @@ final class Endpoint {
     private volatile boolean suspects;
 
     Endpoint(HttpClient http, URI url, String token) {
+        String shown = url.toString().replaceFirst("//[^/]*@", "//");
         if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-            throw Failure.invalid("'" + url + "' is not a URL such as http://127.0.0.1:9200");
+            throw Failure.invalid(
+                    "'" + Printable.withoutSecrets(shown) + "' is not a URL such as http://127.0.0.1:9200");
         }
         this.http = http;
 
-        this.base = url.toString().replaceAll("/+$", "");
+        this.base = shown.replaceAll("/+$", "");
         this.authorization = "Bearer " + token;
     }
 

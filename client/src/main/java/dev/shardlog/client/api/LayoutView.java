@@ -16,8 +16,18 @@ public record LayoutView(List<PartitionView> partitions, List<PartitionView> nex
     public static final String LEAVING = "leaving";
     public static final String BUILDING = "building";
 
-    /** Its sizes are those of its largest copy. */
-    public record PartitionView(int id, List<Integer> shards, long documents, long bytes, List<ReplicaView> replicas) {
+    /** Whether sums over the partitions, such as the rejected writes, leave one out. */
+    public boolean isPartial() {
+        return partitions.stream().anyMatch(PartitionView::unreported);
+    }
+
+    /**
+     * Its sizes are those of its largest copy.
+     *
+     * @param unreported whether no copy has reported, so that they are unknown, and given as 0
+     */
+    public record PartitionView(
+            int id, List<Integer> shards, long documents, long bytes, List<ReplicaView> replicas, boolean unreported) {
         public long ready() {
             return replicas.stream().filter(ReplicaView::caughtUp).count();
         }

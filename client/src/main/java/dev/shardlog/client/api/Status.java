@@ -12,6 +12,7 @@ import java.util.Map;
  * @param unwritable the shards that take no writes now
  * @param unsearchable the shards that answer no queries now
  * @param rejectedWrites how many acknowledged writes that the log still holds were not applied
+ * @param at when it was made, in microseconds of the cluster's time
  */
 public record Status(
         String cluster,
@@ -27,7 +28,8 @@ public record Status(
         Switching switching,
         LayoutView layout,
         List<NodeView> nodes,
-        List<ConsumerList.ConsumerView> consumers) {
+        List<ConsumerList.ConsumerView> consumers,
+        long at) {
     /**
      * One node.
      *

@@ -268,4 +268,14 @@ class HttpApiTest {
         }
         assertThat(changes).containsExactly("DELETE /_tokens/feed as of 1", "DELETE /_tokens/feed as of 1");
     }
+
+    @Test
+    void aPasswordInAUrlIsInNoError() {
+        Node node = new Node(GREEN);
+        URI url = URI.create("http://anyone:hunter2@127.0.0.1:" + node.server.port());
+        node.answer = null;
+        try (HttpApi api = new HttpApi(List.of(url, url), "token")) {
+            assertFails(api.call("POST", "/things/_doc", "{}"), Failure.Kind.UNKNOWN, "http://127.0.0.1");
+        }
+    }
 }

@@ -12,12 +12,14 @@ import java.util.function.Predicate;
  * The ended segments that one consumer keeps cleanup from. Sizes are of one copy.
  *
  * @param overdueBytes the part whose retention has passed, which only consumers keep
+ * @param partial whether it also keeps writes in segments whose size a takeover did not learn
  */
-public record Holdback(String consumer, long bytes, long overdueBytes) {
+public record Holdback(String consumer, long bytes, long overdueBytes, boolean partial) {
     public static Holdback of(ClusterState state, String consumer, Predicate<String> onBackend, long nowMicros) {
         long expiredMicros = state.settings().expiredMicros(nowMicros);
         long bytes = 0;
         long overdueBytes = 0;
+        boolean partial = false;
         for (Map.Entry<Integer, Long> position :
                 requireNonNull(state.consumers().get(consumer)).positions().entrySet()) {
             for (Segment segment :
@@ -28,11 +30,12 @@ public record Holdback(String consumer, long bytes, long overdueBytes) {
                 }
                 if (end != null && onBackend.test(segment.backend())) {
                     bytes += end.bytes();
+                    partial |= end.bytes() == 0 && segment.positionAfter(end.length()) > segment.start();
                     overdueBytes += end.atMicros() <= expiredMicros ? end.bytes() : 0;
                 }
             }
         }
-        return new Holdback(consumer, bytes, overdueBytes);
+        return new Holdback(consumer, bytes, overdueBytes, partial);
     }
 
     /** The consumer that keeps the most on a backend past its retention, if any keeps anything. */

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,7 @@ public final class Membership implements Presence {
 
     private final Loop loop;
     private final MetadataClient metadata;
+
     private final long seenEarlier;
 
     /** When each member last answered a heartbeat, by {@link Loop#awakeNs}. */
@@ -29,12 +31,14 @@ public final class Membership implements Presence {
     private volatile Member self;
     private volatile Condition condition = Condition.STARTING;
     private boolean listed;
+    private boolean hasJoined;
     private boolean joining;
     private boolean wasReplaced;
     /** The run that has taken this node's name for the second time. It keeps the name while it is up. */
     private long namesakeRun;
 
     private String refusal = "";
+    private Consumer<Failure> barred = removed -> {};
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
     public Membership(Loop loop, MetadataClient metadata, Member node) {
@@ -53,6 +57,12 @@ public final class Membership implements Presence {
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
         loop.every(loop.timings().heartbeat(), this::beat);
+    }
+
+    /** Tells the listener if the node's name was removed before this process had joined, so that it never can. */
+    public Membership whenBarred(Consumer<Failure> listener) {
+        barred = listener;
+        return this;
     }
 
     @Override
@@ -85,6 +95,8 @@ public final class Membership implements Presence {
         if (metadata.state().hasLeft(name())) {
             if (listed) {
                 LOG.warn("{} has been removed from the cluster, and can be stopped", name());
+            } else if (!hasJoined) {
+                barred.accept(Roster.removed(name()));
             }
             listed = false;
             return;
@@ -93,6 +105,7 @@ public final class Membership implements Presence {
         boolean mine = known != null && known.incarnation() == incarnation();
         if (known != null && mine && known.liveness() != Liveness.LOST) {
             listed = true;
+            hasJoined = true;
             refusal = "";
         } else if (mine || listed) {
             // An incarnation that was given up on never returns, because others have acted on its end.

@@ -2,6 +2,7 @@ package dev.shardlog.cluster;
 
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
 import java.util.List;
 
@@ -16,7 +17,7 @@ final class Roster {
     static void admit(Draft draft, Member member) {
         ClusterState state = draft.before;
         if (state.hasLeft(member.name())) {
-            throw Failure.conflict(member.name() + " was removed from the cluster; a new node needs a new name");
+            throw removed(member.name());
         }
         if (!draft.replaysOldLog()) {
             requireSameNode(state, member);
@@ -42,6 +43,10 @@ final class Roster {
             }
             draft.backends().put(spec.name(), spec);
         }
+    }
+
+    static Failure removed(String name) {
+        return Failure.conflict(name + " was removed from the cluster; a new node needs a new name");
     }
 
     /** Segments and partitions name their holders, and only a node of the same role and backend takes those duties up. */
@@ -111,6 +116,10 @@ final class Roster {
         }
         draft.settings = draft.settings.expecting(expected -> expected.remove(name));
         retainIfLost(draft, name);
+        if (member == null && !draft.replaysOldLog()) {
+            // Only its row keeps a name from returning.
+            draft.members().put(name, new Member(name, role, "", "", new Address(name, 0), "", 0, Liveness.LOST));
+        }
         List<String> others = draft.settings.expected(role);
         switch (role) {
             case METADATA -> {
@@ -146,6 +155,13 @@ final class Roster {
             case COORDINATOR, WRITER, INDEXER -> {
                 if (others.isEmpty()) {
                     throw Failure.conflict(name + " is the last " + role.label() + "; add another first");
+                }
+                boolean leavesOnlyLost = others.stream()
+                        .map(state.members()::get)
+                        .allMatch(other -> other != null && other.liveness() == Liveness.LOST);
+                if (leavesOnlyLost && !draft.replaysOldLog()) {
+                    throw Failure.conflict(
+                            name + " is the last " + role.label() + " that is not lost; start or add another first");
                 }
             }
         }

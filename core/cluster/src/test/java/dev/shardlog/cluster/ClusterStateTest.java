@@ -252,4 +252,16 @@ final class ClusterStateTest {
         assertThat(state.values("a/")).containsOnlyKeys("a/2");
         assertThat(earlier.values()).containsOnlyKeys("a/1");
     }
+
+    @Test
+    void aNodeThatIsRemovedBeforeItFirstJoinsStaysOut() {
+        ClusterState removed = ClusterState.UNCREATED
+                .apply(new Command.Create(
+                        new Settings("test", 1, 0, 0, new TreeMap<>(Map.of("early", Role.WRITER, "late", Role.WRITER))),
+                        List.of(),
+                        ""))
+                .apply(new MemberCommand.Dismiss("late"));
+        Member late = new Member("late", Role.WRITER, "", "", new Address("late", 1), "", 1, Liveness.UP);
+        assertThatThrownBy(() -> removed.apply(new MemberCommand.Join(late, 0))).hasMessageContaining("was removed");
+    }
 }

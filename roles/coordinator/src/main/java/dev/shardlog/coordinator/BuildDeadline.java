@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * Gives up a split or a join that does not end. Meanwhile the indexers do double work and cleanup waits, which in the end would
- * fill the log's disks. It is tried again after a pause, with twice the time. A new coordinator starts to count again.
+ * fill the log's disks. It is tried again after a pause, with twice the time. A new coordinator counts on, but towards the first patience.
  */
 final class BuildDeadline {
     /** Enough to wait out an indexer that is down. */
@@ -20,20 +20,19 @@ final class BuildDeadline {
     private Optional<GivenUp> last = Optional.empty();
     private Duration patience = FIRST_PATIENCE;
     private int watchedId = -1;
-    private long beganNs;
 
     /** Whether what this layout builds is to be given up now. */
-    boolean hasPassed(Layout layout, long nowNs) {
+    boolean hasPassed(Layout layout, Stopwatches waits, long nowNs) {
         if (layout.next().isEmpty()) {
             last = last.filter(given -> layout.stale());
             return false;
         }
         if (watchedId != layout.next().getFirst().id()) {
             watchedId = layout.next().getFirst().id();
-            beganNs = nowNs;
+
             patience = last.map(given -> given.after().multipliedBy(2)).orElse(FIRST_PATIENCE);
         }
-        if (nowNs - beganNs < patience.toNanos()) {
+        if (!waits.hasRun("build/" + watchedId, patience)) {
             return false;
         }
         last = Optional.of(new GivenUp(layout.next().size(), patience, nowNs, layout.version()));

@@ -5,7 +5,6 @@ import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,30 +20,21 @@ record Fleet(Map<String, String> zones, Set<String> down) {
     /** Longer than a restart or an upgrade of a machine, which should move nothing. */
     static final Duration GIVE_UP_AFTER = Duration.ofMinutes(10);
 
-    /** Remembers since when each indexer has been down. A new coordinator starts to count again. */
-    static final class Watch {
-        private Map<String, Long> downSinceNs = Map.of();
-
-        Fleet look(ClusterState state, long nowNs) {
-            Map<String, Long> since = new HashMap<>();
-            Map<String, String> zones = new TreeMap<>();
-            Set<String> down = new TreeSet<>();
-            for (String name : state.settings().expected(Role.INDEXER)) {
-                Member member = state.members().get(name);
-                if (member == null || member.liveness() == Liveness.DOWN) {
-                    long sinceNs = downSinceNs.getOrDefault(name, nowNs);
-                    since.put(name, sinceNs);
-                    if (nowNs - sinceNs < GIVE_UP_AFTER.toNanos()) {
-                        zones.put(name, state.zoneOf(name));
-                        down.add(name);
-                    }
-                } else if (member.up()) {
-                    zones.put(name, member.zone());
+    static Fleet of(ClusterState state, Stopwatches waits) {
+        Map<String, String> zones = new TreeMap<>();
+        Set<String> down = new TreeSet<>();
+        for (String name : state.settings().expected(Role.INDEXER)) {
+            Member member = state.members().get(name);
+            if (member == null || member.liveness() == Liveness.DOWN) {
+                if (!waits.hasRun("down/" + name + "/" + (member == null ? 0 : member.incarnation()), GIVE_UP_AFTER)) {
+                    zones.put(name, state.zoneOf(name));
+                    down.add(name);
                 }
+            } else if (member.up()) {
+                zones.put(name, member.zone());
             }
-            downSinceNs = since;
-            return new Fleet(zones, down);
         }
+        return new Fleet(zones, down);
     }
 
     boolean isAllDown() {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 final class ReplicaMover {
     private final LongSupplier clockNs;
-    private final Fleet.Watch watch = new Fleet.Watch();
+    private final Stopwatches waits = new Stopwatches();
     private final PartitionSizer sizer = new PartitionSizer();
     private final BuildDeadline deadline = new BuildDeadline();
     private List<String> problems = List.of();
@@ -38,11 +38,17 @@ final class ReplicaMover {
     Optional<Command> plan(ClusterState state, Map<String, Condition> conditions) {
         Layout layout = state.layout();
         long nowNs = clockNs.getAsLong();
-        Fleet fleet = watch.look(state, nowNs);
+        waits.beginRound(state, nowNs);
+        Fleet fleet = Fleet.of(state, waits);
+        boolean overdue = deadline.hasPassed(layout, waits, nowNs);
+        Optional<Command> save = waits.save(state);
+        if (save.isPresent()) {
+            return save;
+        }
         if (layout.isEmpty() || fleet.isAllDown()) {
             return Optional.empty();
         }
-        if (deadline.hasPassed(layout, nowNs)) {
+        if (overdue) {
             return Optional.of(new LayoutCommand.Rearrange(layout.postponed()));
         }
         CopyReports reports = new CopyReports(state, conditions);

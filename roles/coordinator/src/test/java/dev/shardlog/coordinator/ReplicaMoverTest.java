@@ -17,7 +17,6 @@ import dev.shardlog.cluster.SettingsCommand;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -282,7 +281,6 @@ final class ReplicaMoverTest {
     }
 
     @Test
-    @KnownBug(id = "hang-12", failsWith = "copies given back to a dead indexer")
     void anIndexerThatWasGivenUpGetsNothingBackFromANewCoordinator() {
         create(6, AUTO, false);
         after(SOON);
@@ -293,5 +291,20 @@ final class ReplicaMoverTest {
         assertThat(after(SOON).heldBy("i0"))
                 .as("copies given back to a dead indexer")
                 .isEmpty();
+    }
+
+    @Test
+    void coordinatorsThatKeepRestartingStillGiveUpADeadIndexerAndAStalledBuild() {
+        create(4, AUTO, false);
+        opens = (partition, name) -> partition.id() == 0 || !name.equals("i3");
+        set(AUTO, 2);
+        int first = after(SOON).next().getFirst().id();
+        judge("i0", Liveness.DOWN);
+        for (int run = 0; run < 8; run++) {
+            mover = new ReplicaMover(() -> nowNs);
+            after(Duration.ofMinutes(4));
+        }
+        assertThat(state.layout().next())
+                .noneMatch(each -> each.id() == first || each.holders().contains("i0"));
     }
 }

@@ -94,7 +94,7 @@ final class TokenEndpoints {
                 .thenCompose(state -> {
                     Stored stored = state.values().get(key);
                     if (stored == null) {
-                        throw new Failure(Failure.Kind.NOT_FOUND, "there is no token '" + name + "'");
+                        throw new Failure(Failure.Kind.NOT_FOUND, "there is no token of that name");
                     }
                     return operators.commit(
                             call,

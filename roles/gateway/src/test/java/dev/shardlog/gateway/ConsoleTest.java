@@ -215,6 +215,26 @@ class ConsoleTest {
         }
 
         @Test
+        void whatIsUnknownIsNotShownAsZeroOrAsCurrent() {
+            served.api.registerConsumer("store").join();
+            served.change(cluster -> cluster.down("indexer-1", "indexer-2"));
+            signIn();
+            checkAnOrder();
+            awaitText("layout", "Documents: unknown");
+            awaitText("rejections", "not known");
+            served.api.orderSwitch("objects", "0", 0).join();
+            awaitText("outcome", "Another order has come");
+            served.change(cluster -> cluster.silent.add("writer-2"));
+            awaitText("consumers", "unknown");
+            CompletableFuture<Done> thaw = served.freeze();
+            try {
+                awaitText("nodes", "? of 2 up");
+            } finally {
+                thaw.complete(Done.DONE);
+            }
+        }
+
+        @Test
         void aLongChainOpensAndFitsANarrowWindow() {
             served.change(cluster -> IntStream.range(0, 9).forEach(cut -> {
                 cluster.fill(0, 5);

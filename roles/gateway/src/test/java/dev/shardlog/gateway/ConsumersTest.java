@@ -48,7 +48,8 @@ class ConsumersTest {
         assertThat(commit("{'0': 2}").status()).isEqualTo(200);
         served.api.registerConsumer("audit").join();
         assertThat(audit())
-                .isEqualTo(new ConsumerView("audit", false, 1, 0, 0, Map.of(0, 8L, 1, 0L, 2, 1L, 3, 0L), "cluster"));
+                .isEqualTo(new ConsumerView(
+                        "audit", false, 1, 0, 0, Map.of(0, 8L, 1, 0L, 2, 1L, 3, 0L), "cluster", false, false));
 
         served.api.removeConsumer("audit").join();
         commit("{'0': 8}").isRefusal(404, "no consumer 'audit'");

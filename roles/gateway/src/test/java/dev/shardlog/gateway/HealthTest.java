@@ -9,13 +9,15 @@ import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.HistoryEvent;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.log.Chain;
 import dev.shardlog.log.Destination;
+import dev.shardlog.log.Link;
 import dev.shardlog.log.Segment;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Placement.Holder;
+import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
-import dev.shardlog.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -197,28 +199,30 @@ class HealthTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-16", failsWith = "a count that nobody has reported")
-    void theStatusDoesNotCountZeroDocumentsWhileNoIndexerAnswers() {
+    void theStatusSaysWhichFiguresAreUnknown() {
+        served.api.registerConsumer("store").join();
         served.change(cluster -> {
             cluster.down("indexer-1", "indexer-2");
-            cluster.conditions.keySet().removeIf(name -> name.startsWith("indexer"));
+            cluster.silent.add("writer-2");
+            Chain chain = cluster.state.shard(0).chain();
+            Segment open = chain.open();
+            Segment next = Segment.open(new SegmentId(0, chain.epoch(), 1), "brokers", open.placement(), 5);
+            cluster.apply(new ChainCommand.Extend(
+                    List.of(new Link(open.id(), new Segment.End(open.offsetOf(5), 77, 0), next)), List.of()));
         });
-        assertThat(served.get("/_cluster/status")
-                        .json()
-                        .requiredAt("/layout/partitions/0")
-                        .path("documents")
-                        .isNumber())
-                .as("a count that nobody has reported")
-                .isFalse();
+        Status status = served.api.status().join();
+        assertThat(status.layout().isPartial()).isTrue();
+        assertThat(status.consumers())
+                .filteredOn(consumer -> !consumer.indexer())
+                .singleElement()
+                .matches(consumer -> consumer.lagPartial() && consumer.bytesPartial());
     }
 
     @Test
-    @KnownBug(id = "hang-11", failsWith = "the removal of the last indexer that runs")
     void anIndexerThatIsLostDoesNotCountAsTheOneThatStays() {
         served.change(cluster -> cluster.down("indexer-2"));
         served.api.declareLost("indexer-2").join();
         assertThat(served.send("DELETE", "/_cluster/nodes/indexer-1", "").status())
-                .as("the removal of the last indexer that runs")
-                .isBetween(400, 409);
+                .isEqualTo(409);
     }
 }

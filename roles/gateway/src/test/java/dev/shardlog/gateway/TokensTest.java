@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.TokenList;
 import dev.shardlog.runtime.Principal.Right;
-import dev.shardlog.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -142,7 +141,6 @@ class TokensTest {
     }
 
     @Test
-    @KnownBug(id = "crash-8", failsWith = "an error that could hold a secret")
     void aTokenThatIsGivenInPlaceOfItsNameIsNotPrinted() {
         String secret =
                 served.api.createToken("warehouse", List.of(Right.READ)).join().token();
@@ -150,5 +148,10 @@ class TokensTest {
         Served.Answer answer = served.send("PUT", "/_log/consumers/warehouse/_owner", "{'token': '" + secret + "'}");
         assertThat(answer.status()).isBetween(400, 404);
         assertThat(answer.text()).as("an error that could hold a secret").doesNotContain(secret);
+        for (String path : List.of("/_log/consumers/", "/_cluster/nodes/", "/_tokens/", "/no/such/path/")) {
+            assertThat(served.send("DELETE", path + secret, "").text())
+                    .contains("error")
+                    .doesNotContain(secret);
+        }
     }
 }

@@ -318,4 +318,16 @@ final class MembershipTest {
                         broker("w0", "w0", "brokers"), listed(0).incarnation()))))
                 .hasMessageContaining("has the role writer");
     }
+
+    @Test
+    void aNodeWhoseNameWasRemovedIsToldThatItCanNeverJoin() {
+        warmUp();
+        nodes.get(5).kill();
+        rig.world.await(observer.commit(new MemberCommand.Dismiss("w5")));
+        rig.world.await(observer.commit(new MemberCommand.Judge("w5", listed(5).incarnation(), Liveness.LOST)));
+        List<String> told = new ArrayList<>();
+        start(5).whenBarred(failure -> told.add(failure.getMessage()));
+        rig.runMillis(1000);
+        assertThat(told).contains("w5 was removed from the cluster; a new node needs a new name");
+    }
 }

@@ -16,6 +16,7 @@ import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Placement;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.Wires;
 import java.time.Duration;
@@ -97,6 +98,26 @@ class ChangesTest {
                 .forEach(name -> dismiss(scene, name));
         assertThat(scene.shard(0).chain().head()).isZero();
         assertThat(scene.verify()).isGreaterThan(1000);
+    }
+
+    @Test
+    @KnownBug(id = "hang-12", failsWith = "history that is left to drain")
+    void aDrainEndsWhileOneBrokerKeepsRestarting() {
+        Scene scene = loaded(OBJECTS);
+        scene.switchTo(BROKERS);
+        long bytes = scene.cluster.state().shards().stream()
+                .flatMap(shard -> shard.chain().segments().stream())
+                .filter(segment -> segment.backend().equals(OBJECTS))
+                .mapToLong(segment -> segment.end().bytes())
+                .sum();
+        scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(OBJECTS, BROKERS, bytes / 8)));
+        for (int restart = 0; restart < 8; restart++) {
+            scene.runMillis(3000);
+            scene.cluster.reboot("broker-1");
+        }
+        assertThat(scene.cluster.state().isInUse(OBJECTS))
+                .as("history that is left to drain")
+                .isFalse();
     }
 
     @Test

@@ -103,7 +103,7 @@ public final class Shardlog {
         if (words.length == 0) {
             command.usage(err);
         } else {
-            err.println("shardlog: " + wrong.getMessage());
+            err.println("shardlog: " + Printable.withoutSecrets(String.valueOf(wrong.getMessage())));
             UnmatchedArgumentException.printSuggestions(wrong, err);
             err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
         }
@@ -119,7 +119,10 @@ public final class Shardlog {
             case IOException other -> String.valueOf(other.getMessage());
             default -> throw error;
         };
-        ("shardlog: " + why).lines().map(Printable::line).forEach(command.getErr()::println);
+        ("shardlog: " + Printable.withoutSecrets(why))
+                .lines()
+                .map(Printable::line)
+                .forEach(command.getErr()::println);
         return CommandLine.ExitCode.SOFTWARE;
     }
 }

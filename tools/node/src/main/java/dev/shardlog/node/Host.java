@@ -100,10 +100,12 @@ public final class Host {
                     Liveness.UP);
             presence = ProcessFigures.addTo(
                     new Membership(
-                            loop,
-                            metadata(),
-                            self,
-                            SeenVersion.keep(loop, metadata(), node.data().top())),
+                                    loop,
+                                    metadata(),
+                                    self,
+                                    SeenVersion.keep(
+                                            loop, metadata(), node.data().top()))
+                            .whenBarred(loop::fail),
                     loop,
                     metadata(),
                     node.credentials().tls(),

@@ -11,6 +11,7 @@ import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
+import dev.shardlog.host.TlsTrial;
 import dev.shardlog.host.Trust;
 import dev.shardlog.node.config.Authority;
 import dev.shardlog.runtime.Address;
@@ -141,6 +142,22 @@ class TlsTest {
         ours.issue(List.of("127.0.0.1"), Duration.ofHours(1), dir);
         assertThatThrownBy(() -> Tls.node(trust, dir.resolve("node.pem"), dir.resolve("node.key")))
                 .hasMessageContaining("valid only from");
+    }
+
+    @Test
+    void aNodeThatNoOtherWouldAcceptFailsItsTrial() throws IOException {
+        Path shown = Path.of("node.pem");
+        TlsTrial.run(node(ours, "elsewhere.example"), shown);
+        assertThatThrownBy(() -> TlsTrial.run(node(theirs, "127.0.0.1"), shown))
+                .hasMessageContaining("no node would accept node.pem");
+    }
+
+    @Test
+    void anAuthoritySignsInItsOwnNameWhereverItsCertificateIsInTheFile() throws IOException {
+        Path joint = dir.resolve("ours/ca.pem");
+        Files.writeString(joint, Files.readString(dir.resolve("theirs/ca.pem")) + Files.readString(joint));
+        Tls tls = node(Authority.open(dir.resolve("ours")), "127.0.0.1");
+        assertEchoes(NODE.over(tls), listen(tls));
     }
 
     private Tls node(Authority authority, String host) throws IOException {

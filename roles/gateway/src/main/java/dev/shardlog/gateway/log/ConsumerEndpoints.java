@@ -97,7 +97,7 @@ public final class ConsumerEndpoints {
         return surveyor.synced()
                 .thenCompose(state -> {
                     if (!isToken.test(token)) {
-                        throw new Failure(Failure.Kind.NOT_FOUND, "no token '" + token + "'");
+                        throw new Failure(Failure.Kind.NOT_FOUND, "no token has that name");
                     }
                     return operators.commit(
                             call,
@@ -207,6 +207,8 @@ public final class ConsumerEndpoints {
                 held.bytes(),
                 held.overdueBytes(),
                 consumer.positions(),
-                consumer.owner());
+                consumer.owner(),
+                !tails.keySet().containsAll(consumer.positions().keySet()),
+                held.partial());
     }
 }

@@ -79,7 +79,8 @@ final class Diagnosis {
                         shardsWhere(this::hasFallenBack)),
                 LayoutViews.of(state, conditions()),
                 nodes,
-                ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()));
+                ConsumerEndpoints.views(state, survey.tails(), survey.atMicros()),
+                survey.atMicros());
     }
 
     private Switching.BackendView view(BackendSpec backend) {

@@ -83,7 +83,8 @@ final class LayoutViews {
                                 state.zoneOf(name),
                                 stateOf(name, partition, state.layout()),
                                 reports.hasCaughtUp(partition, name)))
-                        .toList());
+                        .toList(),
+                copies.isEmpty());
     }
 
     private static String stateOf(String indexer, Partition partition, Layout layout) {

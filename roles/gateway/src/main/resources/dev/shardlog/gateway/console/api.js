@@ -19,7 +19,11 @@ export function signOut(why) {
 export async function call(method, path, body, headers = {}) {
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, "Content-Type": "application/json", ...headers },
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`,
+      "Content-Type": "application/json",
+      ...headers,
+    },
     body: JSON.stringify(body),
     credentials: "omit",
     cache: "no-store",

@@ -71,7 +71,8 @@ export function drawCharts(status, history) {
       ({ role, liveness, figures }) => role !== "writer" || liveness !== "up" || Object.keys(figures).length > 0,
     );
   const backends = measured ? status.switching.backends : [];
-  const now = Date.now();
+  // The history is dated by the cluster's time, which the browser's clock may be far from.
+  const now = status.at / 1000;
   samples = [...samples.filter(({ at }) => at > now - LONGEST_SPAN_MS), { at: now, backends }];
   const writesOf = (sample, names) =>
     sample.backends.filter(({ name }) => names.includes(name)).reduce((sum, { writes }) => sum + writes, 0);

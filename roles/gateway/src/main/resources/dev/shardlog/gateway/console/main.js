@@ -33,7 +33,17 @@ function askForToken(why) {
 
 function showSilence(why) {
   byId("board").classList.add("stale");
+  if (latest !== null) {
+    drawTables({ ...latest, confirmed: false });
+  }
   showHealth("red", "no answer", [`This node does not answer${why}. Any writer or indexer serves this page.`]);
+}
+
+function describeRejections({ layout, rejected_writes }) {
+  if (layout.partitions.some(({ unreported }) => unreported)) {
+    return "It is not known whether acknowledged writes were rejected";
+  }
+  return rejected_writes > 0 ? `${count(rejected_writes)} acknowledged writes were rejected` : "";
 }
 
 function draw(status) {
@@ -41,8 +51,7 @@ function draw(status) {
   byId("cluster").textContent = status.cluster;
   showHealth(status.health.status, status.health.status, status.health.reasons);
   byId("board").classList.toggle("stale", !status.confirmed);
-  byId("rejections").textContent =
-    status.rejected_writes > 0 ? `${count(status.rejected_writes)} acknowledged writes were rejected` : "";
+  byId("rejections").textContent = describeRejections(status);
   drawGrid(status);
   drawPlans(status);
   drawCharts(status, history);

@@ -4,8 +4,11 @@ import { call } from "./api.js";
 import { byId, count, html, show, size, tint, wait } from "./dom.js";
 
 let checked = null;
+/** The latest order that the lines under the form took into account; null if they are about no order. */
+let reportedAt = null;
 
-function report(lines) {
+function report(lines, order = null) {
+  reportedAt = order;
   show(
     byId("outcome"),
     lines.map(([style, text]) => html("li", { class: style }, text)),
@@ -41,13 +44,13 @@ async function check() {
   const { order_version } = await call("GET", "/_log/switch");
   const { plan, preflight } = await call("POST", "/_log/switch?dry_run", order);
   if (plan.order <= order_version) {
-    report([["", `Order ${plan.order} is this switch, and is under way.`]]);
+    report([["", `Order ${plan.order} is this switch, and is under way.`]], order_version);
     return;
   }
   const passed = preflight.writers.filter(({ outcome }) => outcome === "passed");
   const slowest = Math.max(0, ...passed.map(({ append_micros }) => append_micros));
   const room = preflight.free_bytes === null ? "" : ` There is room for ${size(preflight.free_bytes)}.`;
-  report([
+  const lines = [
     [
       "",
       `${count(plan.shards - plan.arrived)} shards would move to ${plan.to}, ${plan.waves.length > 1 ? `in ${plan.waves.length} waves` : "at once"}.`,
@@ -56,7 +59,8 @@ async function check() {
       ? ["", `${passed.length} of ${preflight.writers.length} writers passed, the slowest in ${wait(slowest)}.${room}`]
       : ["bad", preflight.obstacle],
     ...preflight.warnings.map((warning) => ["warn", warning]),
-  ]);
+  ];
+  report(lines, plan.order - 1);
   if (preflight.obstacle === null && JSON.stringify(order) === JSON.stringify(readOrder())) {
     approve({ ...order, if_version: plan.order - 1 });
   }
@@ -79,8 +83,9 @@ async function start() {
   const order = checked;
   approve(null);
   report([["quiet", "Sent. The outcome is unknown until the node answers…"]]);
-  const { warnings = [] } = await change("/_log/switch", order);
-  report(warnings.map((warning) => ["warn", warning]));
+  const { warnings = [], order_version } = await change("/_log/switch", order);
+  const lines = warnings.map((warning) => ["warn", warning]);
+  report(lines, order_version);
 }
 
 async function steer({ action, order, step }) {
@@ -96,7 +101,10 @@ async function steer({ action, order, step }) {
 /** Calls `changed` after each action, so that its effect shows at once. */
 export function onAction(changed) {
   const attempt = (action) => action.catch((error) => report([["bad", error.message]])).then(changed);
-  byId("order").addEventListener("input", () => approve(null));
+  byId("order").addEventListener("input", () => {
+    approve(null);
+    report([]);
+  });
   byId("order").addEventListener("submit", (event) => {
     event.preventDefault();
     attempt(check());
@@ -156,6 +164,9 @@ function planCard(status, plan) {
 }
 
 export function drawPlans(status) {
+  if (reportedAt !== null && status.order_version > reportedAt) {
+    report(checked === null ? [] : [["warn", "Another order has come since the check."]]);
+  }
   show(
     byId("plans"),
     status.switching.plans.map((plan) => planCard(status, plan)),

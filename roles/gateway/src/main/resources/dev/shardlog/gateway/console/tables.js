@@ -21,8 +21,14 @@ function describeLayout({ partitions }) {
   const copies = partitions.map(({ replicas }) => replicas.filter(({ state }) => state !== "joining").length);
   const [least, most] = [Math.min(...copies), Math.max(...copies)];
   const documents = partitions.reduce((sum, partition) => sum + partition.documents, 0);
+  const known = partitions.some(({ unreported }) => unreported) ? "unknown" : count(documents);
   const replicas = least === most ? most : `${least} to ${most}`;
-  return `Partitions: ${partitions.length}. Replicas of each: ${replicas}. Documents: ${count(documents)}.`;
+  return `Partitions: ${partitions.length}. Replicas of each: ${replicas}. Documents: ${known}.`;
+}
+
+function figure(value, spell, partial) {
+  const least = value === 0 ? "unknown" : `≥ ${spell(value)}`;
+  return html("td", { class: "number" }, partial ? least : spell(value));
 }
 
 export function drawTables(status) {
@@ -48,9 +54,9 @@ export function drawTables(status) {
           "tr",
           { title: consumer.indexer ? "As of its last snapshots" : "" },
           html("td", {}, consumer.name),
-          ...[count(consumer.lag), size(consumer.held_bytes), size(consumer.overdue_bytes)].map((figure) =>
-            html("td", { class: "number" }, figure),
-          ),
+          figure(consumer.lag, count, consumer.lag_partial),
+          figure(consumer.held_bytes, size, consumer.bytes_partial),
+          figure(consumer.overdue_bytes, size, consumer.bytes_partial),
         ),
       ),
   );

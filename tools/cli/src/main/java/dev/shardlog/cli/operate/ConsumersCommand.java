@@ -57,9 +57,9 @@ public final class ConsumersCommand extends CliCommand {
             if (!yes && !consumer.indexer()) {
                 throw Failure.invalid(String.format(
                         Locale.ROOT,
-                        "'%s' has not passed %,d writes, and could lose them for good; add --yes to drop it",
+                        "'%s' has not passed %s writes, and could lose them for good; add --yes to drop it",
                         drop,
-                        consumer.lag()));
+                        lagOf(consumer)));
             }
             cluster.ask(api -> api.removeConsumer(consumer.name()));
             out.println(json ? "{\"acknowledged\":true}" : "Cleanup no longer waits for " + drop + ".");
@@ -70,6 +70,14 @@ public final class ConsumersCommand extends CliCommand {
         }
     }
 
+    private static String lagOf(ConsumerView consumer) {
+        return atLeast(consumer.lagPartial()) + String.format(Locale.ROOT, "%,d", consumer.lag());
+    }
+
+    private static String atLeast(boolean partial) {
+        return partial ? "at least " : "";
+    }
+
     /** The worst comes first. */
     static void print(List<ConsumerView> consumers, PrintWriter out) {
         TextTable table = new TextTable("CONSUMER", "LAG (WRITES)", "HOLDS BACK", "PAST RETENTION", "");
@@ -77,9 +85,9 @@ public final class ConsumersCommand extends CliCommand {
                 .sorted(Comparator.comparingLong(ConsumerView::heldBytes).reversed())
                 .forEach(consumer -> table.add(
                         consumer.name(),
-                        String.format(Locale.ROOT, "%,d", consumer.lag()),
-                        Sizes.of(consumer.heldBytes()),
-                        Sizes.of(consumer.overdueBytes()),
+                        lagOf(consumer),
+                        atLeast(consumer.bytesPartial()) + Sizes.of(consumer.heldBytes()),
+                        atLeast(consumer.bytesPartial()) + Sizes.of(consumer.overdueBytes()),
                         consumer.indexer()
                                 ? "as of its last snapshots"
                                 : consumer.owner() == null ? "" : "of the token " + consumer.owner()));

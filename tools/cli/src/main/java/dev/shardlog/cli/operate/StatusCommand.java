@@ -84,7 +84,10 @@ public final class StatusCommand extends CliCommand {
         printUnlessEmpty("Fallen back", status.switching().fallenBack(), out);
         printUnlessEmpty("Unwritable", status.unwritable(), out);
         printUnlessEmpty("Unsearchable", status.unsearchable(), out);
-        if (status.rejectedWrites() > 0) {
+        if (status.layout().isPartial()) {
+            out.println(
+                    "It is not known how many acknowledged writes were not applied, since a partition has not reported.");
+        } else if (status.rejectedWrites() > 0) {
             out.printf(
                     Locale.ROOT,
                     "Acknowledged writes that were not applied: %,d. GET /_log/rejections lists them.%n",
@@ -117,8 +120,8 @@ public final class StatusCommand extends CliCommand {
             partitions.add(
                     partition.id(),
                     partition.shards().size(),
-                    String.format(Locale.ROOT, "%,d", partition.documents()),
-                    size(partition.bytes()),
+                    partition.unreported() ? "unknown" : String.format(Locale.ROOT, "%,d", partition.documents()),
+                    partition.unreported() ? "unknown" : size(partition.bytes()),
                     partition.ready() + " of " + partition.replicas().size(),
                     partition.replicas().stream()
                             .map(ReplicaView::zone)

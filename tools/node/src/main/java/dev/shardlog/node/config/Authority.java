@@ -14,6 +14,7 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -60,8 +61,26 @@ public final class Authority {
 
     private Authority(Path dir) {
         this.dir = dir;
-        this.certificate = Pem.certificates(dir.resolve(CERTIFICATE)).getFirst();
+        // During a change of authority the file holds two, in either order.
+        this.certificate = Pem.certificates(dir.resolve(CERTIFICATE)).stream()
+                .filter(each -> each.getPublicKey().getAlgorithm().equals("EC"))
+                .filter(each -> belongTogether(Pem.key(dir.resolve(KEY), each), each.getPublicKey()))
+                .findFirst()
+                .orElseThrow(() -> Failure.invalid(
+                        dir.resolve(KEY) + " must be an EC key whose certificate is in " + dir.resolve(CERTIFICATE)));
         this.key = Pem.key(dir.resolve(KEY), certificate);
+    }
+
+    private static boolean belongTogether(PrivateKey key, PublicKey certified) {
+        try {
+            Signature signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certified);
+            return signature.verify(signed);
+        } catch (GeneralSecurityException otherCurve) {
+            return false;
+        }
     }
 
     public static Authority open(Path dir) {

@@ -1,6 +1,7 @@
 package dev.shardlog.node.config;
 
 import dev.shardlog.host.Tls;
+import dev.shardlog.host.TlsTrial;
 import dev.shardlog.host.Trust;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public record TlsFiles(String ca, String certificate, String key) {
         Path keyFile = configFile.resolveSibling(key);
         Tls tls = Tls.node(Trust.of(configFile.resolveSibling(ca)), configFile.resolveSibling(certificate), keyFile);
         PrivateFiles.require(keyFile);
+        TlsTrial.run(tls, configFile.resolveSibling(certificate));
         return tls;
     }
 }
