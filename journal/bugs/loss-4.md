@@ -18,5 +18,4 @@
 
 **Cost.** Two drains in a chain must be ordered one after the other.
 
-**Left.** A writer's link to a backend, in flight while that backend is drained of its last segment, still commits after `drain` has returned. `remove` then refuses the backend's servers, but nothing stops
-an operator from just turning them off. Refusing that link would need a takeover, which waits if the shard's other backend is dead.
+**Missed.** A tester then showed that a writer's late link could still land on a backend that had been drained or removed. That is [loss-13](loss-13.md).

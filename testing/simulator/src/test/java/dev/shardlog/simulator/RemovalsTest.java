@@ -55,6 +55,7 @@ class RemovalsTest {
         assertThat(scene.cluster.condition(scene.owner(0)).waitingFor()).contains(BROKERS);
 
         scene.switchTo(OBJECTS);
+        scene.until("the order is cleared", () -> scene.shard(0).hasArrived());
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
         scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
         dismiss(scene, FIRST_BROKERS);
