@@ -11,6 +11,8 @@ import dev.shardlog.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends writes exactly once. Within a shard, they are logged in the order of the calls. Any thread may call, without
@@ -28,15 +30,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * </ul>
  */
 public final class Producer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Producer.class);
     private static final AckListener NOBODY = (write, ack) -> {};
 
     private final Loop loop;
     private final Router router;
     private final Dispatcher dispatcher;
     private final Flow flow;
+    private final OpenCalls calls;
     private final AtomicLong bufferedBytes = new AtomicLong();
 
     public Producer(Loop loop, Router router, ProducerOptions options) {
+        this(loop, router, options, new OpenCalls());
+    }
+
+    Producer(Loop loop, Router router, ProducerOptions options, OpenCalls calls) {
+        this.calls = calls;
         this.loop = loop;
         this.router = router;
         this.dispatcher = new Dispatcher(loop, router, options);
@@ -48,12 +57,21 @@ public final class Producer implements AutoCloseable {
         return append(writes, NOBODY);
     }
 
+    /** An exception from the listener is logged, and changes nothing. */
     public CompletableFuture<List<Ack>> append(List<Write> writes, AckListener listener) {
         try {
             WriteRules.check(writes);
-            return submit(writes, listener);
+            return submit(writes, (write, ack) -> tell(listener, write, ack));
         } catch (Failure refusal) {
             return failedFuture(refusal);
+        }
+    }
+
+    private static void tell(AckListener listener, int write, Ack ack) {
+        try {
+            listener.acked(write, ack);
+        } catch (RuntimeException thrown) {
+            LOG.warn("an AckListener has thrown", thrown);
         }
     }
 
@@ -74,15 +92,16 @@ public final class Producer implements AutoCloseable {
         long bytes = reserve(parts);
         // The caller's copy completes after the buffer is freed, and cancelling it cannot free the buffer early.
         CompletableFuture<List<Ack>> result = new CompletableFuture<>();
+        calls.add(result);
         loop.when(
                 submission.result,
                 acks -> {
                     bufferedBytes.addAndGet(-bytes);
-                    result.complete(acks);
+                    calls.complete(result, acks);
                 },
                 failure -> {
                     bufferedBytes.addAndGet(-bytes);
-                    result.completeExceptionally(failure);
+                    calls.fail(result, failure);
                 });
         loop.execute(() -> dispatcher.add(submission, parts, resolvedBy));
         return result;
@@ -101,15 +120,7 @@ public final class Producer implements AutoCloseable {
     /** Fails whatever is not acknowledged yet. Wait for the futures first to be sure of them. */
     @Override
     public void close() {
-        loop.execute(() -> abandon(Failure.unknown("the producer was closed")));
-    }
-
-    void abandon(Failure cause) {
-        flow.fail(cause);
-    }
-
-    boolean hasFailed() {
-        return flow.failure() != null;
+        loop.execute(() -> flow.fail(Failure.unknown("the producer was closed")));
     }
 
     /** Returns how many bytes it took. */

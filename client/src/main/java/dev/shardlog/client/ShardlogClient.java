@@ -7,14 +7,10 @@ import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
 import dev.shardlog.host.Trust;
 import dev.shardlog.protocol.Routes;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Network;
 import java.net.URI;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +31,7 @@ public final class ShardlogClient implements AutoCloseable {
     private final HttpApi http;
     private final EventLoop loop;
     private final Router router;
-    private final Queue<Producer> producers = new ConcurrentLinkedQueue<>();
-
-    /** Closed producers are swept out only each time the list has doubled, so that making one costs the same however many there are. */
-    private final AtomicInteger untilSweep = new AtomicInteger(1);
+    private final OpenCalls calls = new OpenCalls();
 
     private ShardlogClient(HttpApi http, Routes routes, Credentials credentials) {
         this.http = http;
@@ -71,13 +64,7 @@ public final class ShardlogClient implements AutoCloseable {
 
     /** Producers are cheap, and those of one client share its messages. */
     public Producer newProducer(ProducerOptions options) {
-        if (untilSweep.decrementAndGet() == 0) {
-            producers.removeIf(Producer::hasFailed);
-            untilSweep.set(producers.size() + 1);
-        }
-        Producer producer = new Producer(loop, router, options);
-        producers.add(producer);
-        return producer;
+        return new Producer(loop, router, options, calls);
     }
 
     public HttpApi http() {
@@ -91,18 +78,13 @@ public final class ShardlogClient implements AutoCloseable {
     /** Fails every write that is not acknowledged yet. */
     @Override
     public void close() {
-        loop.call(() -> abandonAll(Failure.unknown("the client was closed")));
         loop.close();
+        calls.end(Failure.unknown("the client was closed"));
         http.close();
     }
 
     private void stopped(Throwable cause) {
         LOG.error("the client has stopped", cause);
-        abandonAll(Failure.unknown("the client has stopped: " + cause));
-    }
-
-    private Done abandonAll(Failure cause) {
-        producers.forEach(producer -> producer.abandon(cause));
-        return Done.DONE;
+        calls.end(Failure.unknown("the client has stopped: " + cause));
     }
 }

@@ -10,6 +10,7 @@ import dev.shardlog.host.HttpServer;
 import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.testkit.KnownBug;
 import java.lang.reflect.Method;
 import java.net.URI;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -276,6 +279,23 @@ class HttpApiTest {
         node.answer = null;
         try (HttpApi api = new HttpApi(List.of(url, url), "token")) {
             assertFails(api.call("POST", "/things/_doc", "{}"), Failure.Kind.UNKNOWN, "http://127.0.0.1");
+    }
+
+    /** Each request has a connection of its own, and a client with little CPU cannot finish so many handshakes in time. */
+    @Test
+    @KnownBug(id = "hang-8", failsWith = "the requests that one stalled node holds")
+    void aStallDoesNotOpenAConnectionForEveryCall() throws InterruptedException {
+        int bound = 256;
+        Node stalled = new Node(null);
+        CountDownLatch beyond = new CountDownLatch(bound + 1);
+        stalled.onRequest = beyond::countDown;
+        try (HttpApi api = api(stalled)) {
+            for (int call = 0; call < bound + 44; call++) {
+                var _ = api.search("things", "{}");
+            }
+            assertThat(beyond.await(20, TimeUnit.SECONDS))
+                    .as("whether the requests that one stalled node holds pass %d", bound)
+                    .isFalse();
         }
     }
 }
