@@ -20,7 +20,7 @@ public record Release(int format, Map<Class<? extends Command>, Integer> command
 
     /** The {@link LogRecord#rules} that writers log under at a level. Later rules come with a later level. */
     public static int rulesAt(int level) {
-        return Math.min(LogRecord.LATEST_RULES, LogRecord.FIRST_RULES + level);
+        return Math.min(LogRecord.LATEST_RULES, LogRecord.ONE_SPELLING_RULES + level - FIRST_FORMAT);
     }
 
     /** Stops a node that meets a cluster whose records it may misread. */

@@ -10,8 +10,11 @@ public record LogRecord(long position, long timestamp, Write write, int rules) {
     /** The rules of all that releases 0.1.0 and 0.2.0 logged. */
     public static final int FIRST_RULES = 1;
 
+    /** From these on, a set leaves no other spelling of the path that it changes. */
+    public static final int ONE_SPELLING_RULES = 3;
+
     /** The newest rules that this release knows. */
-    public static final int LATEST_RULES = 2;
+    public static final int LATEST_RULES = 3;
 
     /** A record under the latest rules. */
     public LogRecord(long position, long timestamp, Write write) {

@@ -69,8 +69,12 @@ record Edit(byte @Nullable [] source, byte[] checked, Map<String, Field> missing
         Map<String, Field> missing = adds ? null : DocumentWalker.check(mapping, doc, record.rules());
         JsonObject given = adds ? JsonObject.checked(doc) : new JsonObject(doc);
         // OpenSearch's update, which has conditions, takes a dotted name as a key of its own.
-        if (record.rules() > LogRecord.FIRST_RULES && conditions == null && present.needsPaths(given)) {
-            byte[] source = new PathEditor(present).apply(given, adds);
+        boolean oneSpelling = !adds && record.rules() >= LogRecord.ONE_SPELLING_RULES;
+        if (record.rules() > LogRecord.FIRST_RULES
+                && conditions == null
+                && (present.needsPaths(given) || (oneSpelling && present.hasOtherSpellings(given)))) {
+            PathEditor editor = new PathEditor(present);
+            byte[] source = oneSpelling ? editor.set(given) : editor.apply(given, adds);
             return new Edit(source, source, DocumentWalker.check(mapping, source, record.rules()));
         }
         if (adds) {

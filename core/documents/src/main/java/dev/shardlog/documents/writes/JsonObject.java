@@ -99,6 +99,31 @@ final class JsonObject {
         return false;
     }
 
+    /** Whether the patch has a dotted name at any depth, or replaces an object whose members are spelled with dots here. */
+    boolean hasOtherSpellings(JsonObject patch) {
+        if (patch.members.hasDottedName()) {
+            return true;
+        }
+        int dotted = members.hasDottedName() ? members.size() : 0;
+        for (int old = 0; old < dotted; old++) {
+            String name = members.name(old);
+            if (name.contains(".") && patch.members.has(name.substring(0, name.indexOf('.')))) {
+                return true;
+            }
+        }
+        for (int change = 0; change < patch.members.size(); change++) {
+            if (patch.members.isObject(change)) {
+                int old = members.find(patch.members, change);
+                JsonObject inner =
+                        old >= 0 && members.isObject(old) ? inner(old) : new JsonObject(new byte[] {'{', '}'});
+                if (inner.hasOtherSpellings(patch.inner(change))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     /** This object with the patch's members in it. Where both have an object, those are merged in turn. */
     public byte[] merge(JsonObject patch) {
         Members changes = patch.members;

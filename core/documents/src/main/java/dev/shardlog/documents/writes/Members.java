@@ -107,13 +107,21 @@ final class Members {
             }
             return -1;
         }
+        return byName().getOrDefault(other.name(theirs), -1);
+    }
+
+    boolean has(String name) {
+        return byName().containsKey(name);
+    }
+
+    private Map<String, Integer> byName() {
         if (byName == null) {
             byName = HashMap.newHashMap(size);
             for (int member = 0; member < size; member++) {
                 byName.put(name(member), member);
             }
         }
-        return byName.getOrDefault(other.name(theirs), -1);
+        return byName;
     }
 
     private boolean hasNameOf(int member, Members other, int theirs) {

@@ -5,9 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
@@ -26,7 +31,58 @@ final class PathEditor {
         this.root = new Branch(present);
     }
 
-    /** Returns the document. The caller checks it, since a new path may make it too deep. */
+    /** Applies a set that leaves one value at each path that it names, and none below one that is no object. Returns as {@link #apply}. */
+    byte[] set(JsonObject patch) {
+        patch.forEach((name, key, value) -> {
+            if (name.contains(".")) {
+                Mapping.checkPath(name);
+            }
+            set(name, value);
+        });
+        return root.bytes();
+    }
+
+    private void set(String path, byte[] value) {
+        boolean isObject = value[0] == '{';
+        List<Spelling> spellings = new ArrayList<>();
+        root.spellings(path, spellings);
+        Member kept = null;
+        boolean hasObject = false;
+        for (Spelling spelling : spellings) {
+            Member member = spelling.in().members.get(spelling.name());
+            if (isObject) {
+                hasObject |= spelling.in().hasBelow(spelling.name());
+            } else {
+                spelling.in().removeBelow(spelling.name());
+            }
+            if (member != null && isObject && member.branch() != null) {
+                hasObject = true;
+            } else if (member != null && kept == null) {
+                kept = member;
+            } else if (member != null) {
+                spelling.in().remove(spelling.name());
+            }
+        }
+        byte[] own = isObject ? emptyObject() : value;
+        if (kept != null) {
+            kept.take(own);
+        } else if (!hasObject) {
+            Spelling deepest = Collections.min(
+                    spellings,
+                    Comparator.comparingInt(spelling -> spelling.name().length()));
+            deepest.in().createBelowLongestPrefix(deepest.name(), own);
+        }
+        if (isObject) {
+            new JsonObject(value).forEach((name, key, each) -> set(path + "." + name, each));
+        }
+    }
+
+    /** An object on a path, and the name that the path's value would have in it. */
+    private record Spelling(Branch in, String name) {}
+
+    /**
+     * Applies an add, or a set by earlier rules. Returns the document. The caller checks it, since a new path may make it too deep.
+     */
     byte[] apply(JsonObject patch, boolean adds) {
         patch.forEach((name, key, value) -> {
             if (name.contains(".")) {
@@ -104,7 +160,7 @@ final class PathEditor {
 
         private @Nullable Member find(String path, int[] objectsLeft) {
             if (--objectsLeft[0] < 0) {
-                throw Failure.invalid("the document spells the path to [" + path + "] in too many ways");
+                throw tooManySpellings(path);
             }
             for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
                 Member parent = members.get(path.substring(0, dot));
@@ -117,23 +173,63 @@ final class PathEditor {
             return members.get(path);
         }
 
+        /** Adds every way to spell a path from here, the nested ones first. */
+        void spellings(String path, List<Spelling> found) {
+            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+                Member parent = members.get(path.substring(0, dot));
+                Branch inner = parent == null ? null : parent.branch();
+                if (inner != null) {
+                    inner.spellings(path.substring(dot + 1), found);
+                }
+            }
+            if (found.size() == MOST_OBJECTS_ON_PATH) {
+                throw tooManySpellings(path);
+            }
+            found.add(new Spelling(this, path));
+        }
+
+        /** '/' follows '.', so this range holds every name that goes on from the path. */
+        private Set<String> below(String path) {
+            return dotted.subSet(path + ".", path + "/");
+        }
+
+        boolean hasBelow(String path) {
+            return !below(path).isEmpty();
+        }
+
+        void removeBelow(String path) {
+            List.copyOf(below(path)).forEach(this::remove);
+        }
+
+        void remove(String name) {
+            members.remove(name);
+            dotted.remove(name);
+        }
+
+        /** No member that the path leads through is an object. */
+        void createBelowLongestPrefix(String path, byte[] value) {
+            int dot = path.lastIndexOf('.');
+            while (dot >= 0 && !members.containsKey(path.substring(0, dot))) {
+                dot = path.lastIndexOf('.', dot - 1);
+            }
+            create(path, dot < 0 ? path.indexOf('.') : dot, value);
+        }
+
         void set(String path, byte[] value) {
-            String below = dotted.ceiling(path + ".");
-            boolean spelledFlat = below != null && below.startsWith(path + ".");
-            if (spelledFlat && value[0] == '{') {
+            if (hasBelow(path) && value[0] == '{') {
                 new JsonObject(value).forEach((name, key, each) -> set(path + "." + name, each));
                 return;
             }
             Member found = find(path);
             if (found == null) {
-                create(path, value);
+                create(path, path.indexOf('.'), value);
             } else {
                 found.take(value);
             }
         }
 
-        private void create(String path, byte[] value) {
-            int dot = path.indexOf('.');
+        /** @param dot where the name of the first object ends; -1 if there is none */
+        private void create(String path, int dot, byte[] value) {
             if (dot < 0) {
                 members.put(path, new Member(keyOf(path), value));
                 return;
@@ -163,6 +259,10 @@ final class PathEditor {
             out.write('}');
             return out.toByteArray();
         }
+    }
+
+    private static Failure tooManySpellings(String path) {
+        return Failure.invalid("the document spells the path to [" + path + "] in too many ways");
     }
 
     private static byte[] emptyObject() {

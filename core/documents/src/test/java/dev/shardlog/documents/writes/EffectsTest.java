@@ -61,6 +61,35 @@ class EffectsTest {
         assertThat(shard.source("a")).isEqualTo(after.replace('\'', '"'));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'n':1,'stock.berlin':5,'stocks':2}     | {'stock':null}                  | {'n':1,'stocks':2,'stock':null}
+            {'stock.berlin':5}                      | {'stock':[{'bonn':1}]}          | {'stock':[{'bonn':1}]}
+            {'a':{'b.c':1,'d':2}}                   | {'a':{'b':null}}                | {'a':{'d':2,'b':null}}
+            {'a.b.c':1,'a':{'b':{'d':2}}}           | {'a.b':null}                    | {'a':{'b':null}}
+            {'a.b.c':1,'a.b':{'d':2}}               | {'a':{'b':null}}                | {'a.b':null}
+            {'stock.berlin':9,'stock':{'berlin':5}} | {'stock':{'berlin':7}}          | {'stock':{'berlin':7}}
+            {'a':{'b.c':1}}                         | {'a.b':{'c':2}}                 | {'a':{'b.c':2}}
+            {}                                      | {'a':{'b.c':1,'b':{'c':2}}}     | {'a':{'b':{'c':2}}}
+            {'a.b':[{'c':1}]}                       | {'a':{'b':{'c':2}}}             | {'a.b':{'c':2}}
+            {'stock.berlin':5}                      | {'stock':null,'stock.bonn':1}   | {'stock':{'bonn':1}}
+            {'stock.berlin':5}                      | {'stock':{},'n':1}              | {'stock.berlin':5,'n':1}
+            """)
+    void aSetLeavesNoOtherSpellingOfWhatItReplaces(String before, String patch, String after) throws IOException {
+        shard.apply(write(Op.UPSERT, "a", before));
+
+        assertThat(shard.apply(write(Op.SET, "a", patch))).isEqualTo(Outcome.ACCEPTED);
+        assertThat(shard.source("a")).isEqualTo(after.replace('\'', '"'));
+    }
+
+    @Test
+    void aSetThatWasLoggedUnderEarlierRulesReplaysAsItDid() throws IOException {
+        shard.apply(
+                LogRecord.ONE_SPELLING_RULES - 1,
+                List.of(write(Op.UPSERT, "a", "{'stock.berlin':5}"), write(Op.SET, "a", "{'stock':null}")));
+        assertThat(shard.source("a")).isEqualTo("{\"stock.berlin\":5,\"stock\":null}");
+    }
+
     @Test
     void aPathWithTooManySpellingsIsNotSearched() throws IOException {
         shard.apply(write(Op.UPSERT, "a", spellings(10)));
