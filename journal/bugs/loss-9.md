@@ -8,7 +8,7 @@
 reservation, so a timer may end one whose node has died. See [the manual](../../docs/internals/aliases.md).
 
 **The same mistake elsewhere.** `PUT /INDEX` with `aliases` takes the same path. So does an alias that is removed between a request's first look and its commit. An action on an index that only
-unapplied writes have made got a 404 when the wait failed, and now gets a 503. `PUT /INDEX` can still declare a mapping that earlier, unapplied writes do not fit; they are rejected on record.
+unapplied writes have made got a 404 when the wait failed, and now gets a 503. I first left `PUT /INDEX` alone, which became [wrong-21](wrong-21.md).
 
 **Wrong first guesses.** That the fence and the tails were enough: a write that has its position and is not durable yet lies beyond the tail. A shard now answers the fence only when those are released.
 And reserving anew after each lost commit, by which concurrent requests would keep spoiling each other's turn.

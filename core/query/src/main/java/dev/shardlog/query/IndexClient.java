@@ -12,6 +12,8 @@ import dev.shardlog.documents.mapping.NameChange;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
@@ -35,13 +37,16 @@ import tools.jackson.databind.node.ObjectNode;
  * completed before it. An {@code expression} is a list of names, aliases and patterns.
  */
 public final class IndexClient {
-    /** The way to the writers. Each call fails transiently at its deadline. */
+    /** The way to the writers and the log. A call with a deadline fails transiently at it. */
     public interface Log {
         /** Logs the only request of a producer. */
         CompletableFuture<List<Ack>> append(ProducerId producer, List<Write> drops, long deadlineNs);
 
         /** Completes once no shard can log a new write by aliases older than {@code version}. */
         CompletableFuture<?> fenceAliases(long version, long deadlineNs);
+
+        /** One page of a shard, from a position below its tail. */
+        CompletableFuture<List<LogRecord>> read(int shard, long from);
     }
 
     /** Signs and commits the one change that a request makes, and resends for this long to learn the outcome. */
@@ -52,6 +57,7 @@ public final class IndexClient {
     private final Access access;
     private final DocumentClient documents;
     private final NameChanger changer;
+    private final EarlierWrites earlier;
     private final Principal caller;
     private final Committer committer;
 
@@ -59,21 +65,28 @@ public final class IndexClient {
         this(
                 documents,
                 new NameChanger(documents, new DropFinisher(documents.access, log)),
+                new EarlierWrites(documents, log),
                 Principal.CLUSTER,
                 documents.access.metadata::commit);
     }
 
-    private IndexClient(DocumentClient documents, NameChanger changer, Principal caller, Committer committer) {
+    private IndexClient(
+            DocumentClient documents,
+            NameChanger changer,
+            EarlierWrites earlier,
+            Principal caller,
+            Committer committer) {
         this.access = documents.access;
         this.documents = documents;
         this.changer = changer;
+        this.earlier = earlier;
         this.caller = caller;
         this.committer = committer;
     }
 
     /** The same client, for one request: with its caller's rights, and its way to commit. */
     public IndexClient by(Principal caller, Committer committer) {
-        return new IndexClient(documents, changer, caller, committer);
+        return new IndexClient(documents, changer, earlier, caller, committer);
     }
 
     /** {@code PUT /INDEX}. */
@@ -86,12 +99,16 @@ public final class IndexClient {
                             ? object.remove("aliases")
                             : Json.object();
                     Map<String, Field> fields = parseFields(json);
-                    return changer.changeOnceApplied(committer, change -> {
-                        change.create(access.mappings, index, fields);
-                        Json.members("aliases", aliases)
-                                .forEach(alias ->
-                                        join(change, alias.getKey(), AliasJson.parseOptions(index, alias.getValue())));
-                    });
+                    return access.read(state -> Names.isIndex(state, index) || Names.isAlias(state, index))
+                            .thenCompose(taken -> taken ? Done.now() : earlier.await(index))
+                            .thenCompose(applied -> changer.changeOnceApplied(committer, change -> {
+                                change.create(access.mappings, index, fields);
+                                Json.members("aliases", aliases)
+                                        .forEach(alias -> join(
+                                                change,
+                                                alias.getKey(),
+                                                AliasJson.parseOptions(index, alias.getValue())));
+                            }));
                 })
                 .thenApply(done -> JsonReply.of(
                         200, acknowledgement().put("shards_acknowledged", true).put("index", index)));
@@ -162,6 +179,19 @@ public final class IndexClient {
                 byIndex(state, expression, (mapping, json) -> json.set("mappings", MappingJson.render(mapping))));
     }
 
+    /** {@code GET /_log/mappings/NAME}: that of the one index which takes the name's writes. */
+    public CompletableFuture<JsonReply> mappingForWrites(String name) {
+        return access.read(state -> {
+                    WriteRules.checkIndex(name);
+                    String index = Names.writeIndex(name, Names.of(state, name).targets());
+                    if (index == null) {
+                        throw Aliases.noWriteIndex(name);
+                    }
+                    return index;
+                })
+                .thenCompose(this::mapping);
+    }
+
     private JsonReply byIndex(ClusterState state, String expression, BiConsumer<Mapping, ObjectNode> render) {
         ObjectNode json = Json.object();
         access.mappings
@@ -175,10 +205,18 @@ public final class IndexClient {
         return access.begin()
                 .thenCompose(ready -> {
                     Map<String, Field> fields = parseFields(Json.object().set("mappings", Json.read(request)));
-                    return access.persist(
-                            () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields)));
+                    return access.read(state -> state)
+                            .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), fields.keySet()))
+                            .thenCompose(applied -> access.persist(
+                                    () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields))));
                 })
                 .thenApply(state -> JsonReply.of(200, acknowledgement()));
+    }
+
+    /** An acknowledged write may be about to make the index, or one of these fields. */
+    private CompletableFuture<Done> awaitFields(ClusterState state, String index, Set<String> paths) {
+        Mapping mapping = access.mappings.find(state, Names.presentScope(state, index));
+        return mapping != null && mapping.fields().keySet().containsAll(paths) ? Done.now() : earlier.await(index);
     }
 
     private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {

@@ -97,6 +97,23 @@ class AliasesTest {
     }
 
     @Test
+    void aTokenThatOnlyWritesSeesTheFieldsThatItWritesTo() {
+        served.send("PUT", "/shop-1/_mapping", "{'properties':{'price':{'type':'long'}}}");
+        String token = served.send("PUT", "/_tokens/feed", "{'rights':['write']}")
+                .json()
+                .required("token")
+                .stringValue();
+
+        assertThat(start(token, "GET", "/_log/mappings/live", "")
+                        .join()
+                        .json()
+                        .at("/shop-1/mappings/properties/price/type")
+                        .asString())
+                .isEqualTo("long");
+        start(token, "GET", "/_log/mappings/*", "").join().isRefusal(400, "invalid index name");
+    }
+
+    @Test
     void aDeletionWhoseOutcomeIsUnknownIsNotPlannedAgain() {
         served.change(cluster -> cluster.beforeCommits.add(() -> {
             throw Failure.unknown("the answer was lost");

@@ -105,6 +105,12 @@ final class Rig {
             }
 
             @Override
+            public CompletableFuture<List<LogRecord>> read(int shard, long from) {
+                return gateway.sleep(Duration.ofMillis(1))
+                        .thenApply(woken -> log.get(shard).stream().skip(from).toList());
+            }
+
+            @Override
             public CompletableFuture<?> fenceAliases(long version, long deadlineNs) {
                 return Done.now();
             }

@@ -159,6 +159,24 @@ class NameChangesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sale | PUT /sale          | {"mappings":{"properties":{"code":{"type":"long"}}}}
+            blue | PUT /shop/_mapping | {"properties":{"code":{"type":"long"}}}
+            """)
+    void aDeclarationDoesNotOvertakeAnAcknowledgedWrite(String index, String route, String body) {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(producer.append(List.of(Write.upsert(index, "a", "{\"code\":\"A-1\"}"))));
+        CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
+        http.sendTo(GATEWAY, route, body, null, declared::complete);
+        assertThat(world.await(send(GATEWAY, "PUT /unrelated")).status()).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(2));
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).resume());
+
+        assertThat(world.await(declared).status()).isEqualTo(400);
+        assertThat(count(index)).isOne();
+    }
+
     @Test
     void manyAliasesCanBeMadeAtOnce() {
         List<CompletableFuture<Http.Answer>> aliases = IntStream.range(0, 50)

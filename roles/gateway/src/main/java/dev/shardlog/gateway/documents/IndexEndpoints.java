@@ -27,6 +27,10 @@ public final class IndexEndpoints {
                         call -> Replies.of(by.apply(call).create(call.variable("index"), call.body()))));
         routes.add(READ, "GET /{index}", call -> Replies.of(indexes.describe(call.indexes())));
         routes.add(
+                WRITE,
+                "GET /_log/mappings/{name}",
+                call -> Replies.of(indexes.mappingForWrites(call.variable("name"))));
+        routes.add(
                 OPERATE,
                 "DELETE /{index}",
                 operators.order(
