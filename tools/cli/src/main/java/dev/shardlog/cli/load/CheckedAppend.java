@@ -1,50 +1,88 @@
 package dev.shardlog.cli.load;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.api.Rejections;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Appends a batch, and then asks the indexers which rows they refused. A load goes on without them if it has to. */
 public final class CheckedAppend implements Function<List<Write>, CompletableFuture<Rejections>> {
-    private static final int PATIENCE_SECONDS = 30;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Executor AFTER_PAUSE = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
     private final Function<List<Write>, CompletableFuture<List<Ack>>> append;
     private final Function<List<Ack>, CompletableFuture<Rejections>> ask;
-    /** Why an earlier question got no answer. Waiting again for each batch would slow the load to a crawl. */
+    private final Duration patience;
+    private final AtomicBoolean probing = new AtomicBoolean();
+
+    /** Why the last question got no answer. Waiting again for each batch would slow the load to a crawl. */
     private volatile @Nullable Failure unanswered;
 
     public CheckedAppend(
             Function<List<Write>, CompletableFuture<List<Ack>>> append,
             Function<List<Ack>, CompletableFuture<Rejections>> ask) {
+        this(append, ask, PATIENCE);
+    }
+
+    CheckedAppend(
+            Function<List<Write>, CompletableFuture<List<Ack>>> append,
+            Function<List<Ack>, CompletableFuture<Rejections>> ask,
+            Duration patience) {
         this.append = append;
         this.ask = ask;
+        this.patience = patience;
     }
 
     @Override
     public CompletableFuture<Rejections> apply(List<Write> writes) {
         return append.apply(writes).thenCompose(acks -> {
             Failure earlier = unanswered;
-            return earlier != null
-                    ? completedFuture(unchecked(acks, earlier))
-                    : ask.apply(acks)
-                            .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                            .exceptionally(error -> {
-                                Failure failure = error instanceof TimeoutException
-                                        ? Failure.unknown("no answer in time")
-                                        : Failure.of(error);
-                                unanswered = failure;
-                                return unchecked(acks, failure);
-                            });
+            if (earlier != null) {
+                probe(acks, earlier);
+                return completedFuture(unchecked(acks, earlier));
+            }
+            return persist(acks, System.nanoTime())
+                    .orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS)
+                    .exceptionally(error -> {
+                        Failure failure = error instanceof TimeoutException
+                                ? Failure.unknown("no answer in time")
+                                : Failure.of(error);
+                        unanswered = failure;
+                        return unchecked(acks, failure);
+                    });
         });
+    }
+
+    private CompletableFuture<Rejections> persist(List<Ack> acks, long startNs) {
+        return ask.apply(acks)
+                .exceptionallyCompose(error ->
+                        Failure.of(error).isTransient() && System.nanoTime() - startNs < patience.toNanos()
+                                ? completedFuture(acks).thenComposeAsync(again -> persist(again, startNs), AFTER_PAUSE)
+                                : failedFuture(error));
+    }
+
+    /** Keeps one question open that nobody waits for, so that later batches are checked once the indexers are back. */
+    private void probe(List<Ack> acks, Failure earlier) {
+        if (earlier.isTransient() && probing.compareAndSet(false, true)) {
+            var _ = ask.apply(acks).whenComplete((answer, error) -> {
+                if (error == null) {
+                    unanswered = null;
+                }
+                probing.set(false);
+            });
+        }
     }
 
     /** A plain log refuses the question as invalid, and has no mapping that a row could fail to fit. */

@@ -32,6 +32,11 @@ final class CsvCells {
             return (int) cells.stream().filter(cell -> !cell.isBlank()).count();
         }
 
+        /** The cells up to the last that is not blank, without spaces around them. */
+        List<String> stripped() {
+            return cells.stream().limit(reach()).map(String::strip).toList();
+        }
+
         /** The number of cells up to the last that is not blank. */
         int reach() {
             int reach = cells.size();

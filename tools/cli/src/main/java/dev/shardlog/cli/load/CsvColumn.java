@@ -1,5 +1,6 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.documents.values.FieldType;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -16,6 +17,7 @@ final class CsvColumn {
             BEFORE_MARK + "\\.[0-9]{1,30}([eE][+-]?[0-9]{1,2})?|" + WHOLE.pattern() + "[eE][+-][0-9]{1,2}");
 
     private static final Pattern WITH_COMMA = Pattern.compile(BEFORE_MARK + ",[0-9]{1,30}");
+    private static final Pattern MAYBE_LIST = Pattern.compile("[1-9][0-9]*,[1-9][0-9]*");
     private static final Pattern MAYBE_THOUSANDS = Pattern.compile("-?[1-9][0-9]{0,2}[.,][0-9]{3}");
     private static final Pattern AMOUNT = Pattern.compile(
             "[-+(\\u2212]?(\\p{Sc}|[A-Z]{3}\\h)?\\h?[.,]?[0-9][0-9.,'\\h]*(%|\\p{Sc}|\\)|-|(?<=\\h)\\p{L}{1,3})?");
@@ -34,7 +36,14 @@ final class CsvColumn {
         BOOLEAN
     }
 
+    /** A field of numbers would take it, and drop its zeros. */
+    private static final Pattern PADDED_CODE = Pattern.compile("[-+]?0[0-9]+");
+
+    /** A field of dates would take it for milliseconds, in 1973 or before. Four digits are a year. */
+    private static final Pattern NO_MOMENT = Pattern.compile("(?![0-9]{4}$)-?[0-9]{1,11}([.,][0-9]+)?");
+
     private final String name;
+    private final @Nullable FieldType mapped;
     private final String field;
     private final String nameShape;
     private final boolean commaMayBeDecimal;
@@ -43,13 +52,19 @@ final class CsvColumn {
     private long points;
     private long commas;
     private long maybeThousands;
+    private long maybeLists;
     private long booleans;
     private long amounts;
     private long shapedLikeName;
+    private long placeholders;
+    private @Nullable String placeholder;
+    private boolean pointsElsewhere;
     private @Nullable String firstOddity;
     private @Nullable String firstAmbiguity;
 
-    CsvColumn(String name, String field, char delimiter) {
+    /** @param mapped the type that the index has for the field, if any */
+    CsvColumn(String name, String field, char delimiter, @Nullable FieldType mapped) {
+        this.mapped = mapped;
         this.field = field;
         this.nameShape = name.matches(".*[0-9].*[0-9].*") ? shape(name) : "";
         this.name = name;
@@ -83,19 +98,24 @@ final class CsvColumn {
         if (!nameShape.isEmpty() && shape(value).equals(nameShape)) {
             shapedLikeName++;
         }
-        if (WHOLE.matcher(value).matches()) {
+        Type alone = typeAlone(value);
+        if (alone == Type.WHOLE_NUMBER) {
             wholes++;
             return;
         }
-        if (WITH_POINT.matcher(value).matches()) {
-            points++;
-        } else if (commaMayBeDecimal && WITH_COMMA.matcher(value).matches()) {
+        if (alone == Type.DECIMAL && value.contains(",")) {
             commas++;
+            maybeLists += MAYBE_LIST.matcher(value).matches() ? 1 : 0;
+        } else if (alone == Type.DECIMAL) {
+            points++;
         } else {
-            if (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")) {
+            if (alone == Type.BOOLEAN) {
                 booleans++;
             } else if (value.length() < 40 && AMOUNT.matcher(value).matches()) {
                 amounts++;
+            } else if (value.length() < 5 && (placeholder == null || placeholder.equals(value))) {
+                placeholder = value;
+                placeholders++;
             }
             firstOddity = firstOddity == null ? example(value, line) : firstOddity;
             return;
@@ -122,24 +142,90 @@ final class CsvColumn {
 
     /** Outside comma-separated files, 1.234 and 1,234 can each mean a thousand, unless another value settles it. */
     private boolean isAmbiguous() {
-        return (points > 0 && commas > 0) || (maybeThousands > 0 && maybeThousands == points + commas);
+        return (commas > 0 && (points > 0 || pointsElsewhere))
+                || (maybeThousands > 0 && maybeThousands == points + commas);
     }
 
-    /** Why a column that looks like numbers is text; null if there is nothing to explain. */
+    boolean hasDecimalPoints() {
+        return points > 0 && type() == Type.DECIMAL;
+    }
+
+    /** In a file whose decimals have points, 12,10 is as likely a list. A field of numbers settles that. */
+    void notePointsElsewhere() {
+        pointsElsewhere = mapped == null && maybeLists == commas;
+    }
+
+    /** Why a column that looks like numbers is text, or how its commas were read; null if there is nothing to explain. */
     @Nullable
     String caveat() {
-        if (type() != Type.TEXT || 2 * (wholes + points + commas + amounts) < Math.max(1, values)) {
+        if (mapped != null) {
+            return null;
+        }
+        if (type() == Type.DECIMAL && commas > 0) {
+            return "column '" + name + "' is loaded as numbers with decimal commas: " + firstAmbiguity;
+        }
+        // One short word, such as NULL, stands for no value however often it comes.
+        if (type() != Type.TEXT || 2 * (wholes + points + commas + amounts) < Math.max(1, values - placeholders)) {
             return null;
         }
         return "column '" + name + "' is loaded as text, not numbers: "
                 + (firstOddity == null
-                        ? firstAmbiguity + ", whose mark may be for decimals or thousands"
+                        ? firstAmbiguity + ", whose mark may be for decimals or thousands, or part a list"
                         : firstOddity);
     }
 
+    /** Why the index's field would take this cell for something else; null if it would not. */
+    @Nullable
+    String misreading(String cell) {
+        String value = cell.strip();
+        String reason = null;
+        if (mapped == FieldType.DATE) {
+            reason =
+                    NO_MOMENT.matcher(value).matches() ? "would be a moment near 1970; write it like 2026-01-31" : null;
+        } else if (mapped != null && mapped.isNumeric()) {
+            if (PADDED_CODE.matcher(value).matches()) {
+                reason = "would lose its leading zeros";
+            } else if (commaMayBeDecimal
+                    && isAmbiguous()
+                    && MAYBE_THOUSANDS.matcher(value).matches()) {
+                reason = "has a mark that may be for decimals or thousands";
+            }
+        }
+        return mapped == null || reason == null
+                ? null
+                : "the index maps '" + field + "' as " + mapped.label() + ", and '" + value + "' " + reason;
+    }
+
+    /** Writes a cell as the index's field takes it, or else as its column's type. */
     void write(String cell, JsonGenerator out) {
+        Type type = switch (mapped) {
+            case null -> type();
+            case TEXT, KEYWORD, DATE, OBJECT -> Type.TEXT;
+            case BOOLEAN, LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT -> type() == Type.TEXT ? typeAlone(cell) : type();
+        };
+        write(cell, type, out);
+    }
+
+    /** Writes a cell in a way that no other row and no index can change. */
+    void writeAlone(String cell, JsonGenerator out) {
+        write(cell, typeAlone(cell), out);
+    }
+
+    private Type typeAlone(String cell) {
+        String value = cell.strip();
+        if (WHOLE.matcher(value).matches()) {
+            return Type.WHOLE_NUMBER;
+        }
+        if (WITH_POINT.matcher(value).matches()
+                || (commaMayBeDecimal && WITH_COMMA.matcher(value).matches())) {
+            return Type.DECIMAL;
+        }
+        return value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false") ? Type.BOOLEAN : Type.TEXT;
+    }
+
+    private void write(String cell, Type type, JsonGenerator out) {
         out.writeName(field);
-        switch (type()) {
+        switch (type) {
             case TEXT -> out.writeString(cell);
             case BOOLEAN -> out.writeBoolean(Boolean.parseBoolean(cell.strip()));
             case WHOLE_NUMBER -> out.writeNumber(cell.strip());

@@ -13,9 +13,9 @@ final class CsvHeader {
     private CsvHeader() {}
 
     /** The columns' names as typed. One that has none is {@code column_N}. */
-    static List<String> names(Row header) {
+    static List<String> names(Row header, int columns) {
         List<String> names = new ArrayList<>();
-        for (int i = 0; i < header.reach(); i++) {
+        for (int i = 0; i < columns; i++) {
             String name = header.cells().get(i).strip();
             names.add(name.isEmpty() ? "column_" + (i + 1) : name);
         }

@@ -18,8 +18,17 @@ import org.jspecify.annotations.Nullable;
  * @param header the row that names the columns; null if the file is empty
  * @param titleRows how many rows above it are left out
  * @param guessed whether nobody said which row the header is
+ * @param columns the header's named cells, and those after them that rows fill
+ * @param usualWidth how many cells most rows have, empty last ones included; 0 if they do not agree
  */
-record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleRows, boolean guessed) {
+record CsvLayout(
+        char delimiter,
+        Quotes quotes,
+        @Nullable Row header,
+        int titleRows,
+        boolean guessed,
+        int columns,
+        int usualWidth) {
     private static final String DELIMITERS = ",;\t|";
     private static final int SAMPLE_ROWS = 200;
 
@@ -30,7 +39,7 @@ record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleR
         if (options.headerLine() > 0) {
             for (int i = 0; i < rows.size(); i++) {
                 if (rows.get(i).line() == options.headerLine()) {
-                    return new CsvLayout(delimiter, quotes, rows.get(i), i, false);
+                    return below(rows, i, delimiter, quotes, false);
                 }
             }
             throw new Unreadable("no row starts on line " + options.headerLine() + ", or it is too far down");
@@ -39,7 +48,7 @@ record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleR
             if (!start.replace(delimiter, ' ').isBlank()) {
                 CsvCells.forEachRow(new StringReader(start), delimiter, quotes, false, row -> {});
             }
-            return new CsvLayout(delimiter, quotes, null, 0, true);
+            return new CsvLayout(delimiter, quotes, null, 0, true, 0, 0);
         }
         int width = commonestWidth(rows);
         if (width == 1 && options.delimiter() == null && !isOneColumn(rows)) {
@@ -55,7 +64,32 @@ record CsvLayout(char delimiter, Quotes quotes, @Nullable Row header, int titleR
         while (isTitle(rows.get(titleRows), columns)) {
             titleRows++;
         }
-        return new CsvLayout(delimiter, quotes, rows.get(titleRows), titleRows, true);
+        if (titleRows > 0 && mayBeHeader(rows.get(titleRows - 1), width)) {
+            throw new Unreadable(
+                    "line " + rows.get(titleRows - 1).line() + " may be a title, or a header that leaves its last"
+                            + " columns unnamed; point to the header with --header-line");
+        }
+        return below(rows, titleRows, delimiter, quotes, true);
+    }
+
+    private static CsvLayout below(List<Row> rows, int titleRows, char delimiter, Quotes quotes, boolean guessed) {
+        List<Row> table = rows.subList(titleRows, rows.size());
+        Row header = table.getFirst();
+        int width = commonestWidth(table);
+        List<Row> usual =
+                table.stream().filter(row -> row.cells().size() == width).toList();
+        int usualWidth = 2 * usual.size() > table.size() ? width : 0;
+        int columns = header.cells().size() == usualWidth
+                ? usual.stream().mapToInt(Row::reach).max().orElseThrow()
+                : header.reach();
+        return new CsvLayout(delimiter, quotes, header, titleRows, guessed, columns, usualWidth);
+    }
+
+    /** It is as wide as the table, and starts with two or more cells that could be names. */
+    private static boolean mayBeHeader(Row row, int width) {
+        return row.cells().size() == width
+                && row.filled() > 1
+                && row.stripped().stream().allMatch(cell -> cell.matches("[\\p{L}_][\\p{L}_ .-]*"));
     }
 
     /** Whether a space follows each delimiter, as in a file that was typed. Otherwise spaces belong to the text. */

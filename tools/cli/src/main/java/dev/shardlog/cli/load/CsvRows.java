@@ -1,21 +1,24 @@
 package dev.shardlog.cli.load;
 
 import dev.shardlog.cli.load.CsvCells.Row;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import tools.jackson.core.JsonGenerator;
 
 /** Reads CSV in two passes: the first settles each column's type, and the second makes the documents. */
 final class CsvRows {
-    private static final Pattern TOTAL = Pattern.compile("(?i) *(sub|grand )?totals?:? *");
+    private static final Pattern TOTAL = Pattern.compile(
+            "(?iu) *((sub|sous-|grand )?tota(ls?|le|al|lt|ux)( général| general)?|(zwischen|gesamt|end)?summe|gesamt(ergebnis)?|insgesamt|sum|somme|summa|suma|razem|celkem|összesen|yhteensä|toplam|i alt|итого|всего|合计|总计|合計|합계) ?:? *");
 
     private final DocumentFile file;
     private final CsvLayout layout;
@@ -45,6 +48,9 @@ final class CsvRows {
         if (layout.guessed()) {
             checkIsNoData(header);
         }
+        if (columns.stream().anyMatch(column -> column.hasDecimalPoints() && !documents.holdsId(column.name()))) {
+            columns.forEach(CsvColumn::notePointsElsewhere);
+        }
         if (layout.titleRows() > 0) {
             documents.note("the header is on line " + header.line() + "; what is above it is left out");
         }
@@ -58,7 +64,7 @@ final class CsvRows {
     }
 
     private void nameColumns(Row header) {
-        List<String> typed = CsvHeader.names(header);
+        List<String> typed = CsvHeader.names(header, layout.columns());
         Set<String> names = new LinkedHashSet<>(typed);
         Set<String> fields = new HashSet<>();
         for (String name : typed) {
@@ -70,7 +76,7 @@ final class CsvRows {
                 documents.note("column '" + name + "' is loaded as '" + field
                         + "', since a period separates the parts of a path");
             }
-            columns.add(new CsvColumn(name, field, layout.delimiter()));
+            columns.add(new CsvColumn(name, field, layout.delimiter(), file.typeOf(field)));
         }
         String idField = documents.chosenIdField();
         if (idField != null && !names.contains(idField)) {
@@ -99,12 +105,17 @@ final class CsvRows {
     }
 
     private static boolean repeats(Row row, Row header) {
-        return row.cells().size() == header.cells().size()
-                && IntStream.range(0, row.cells().size())
-                        .allMatch(i -> row.cells()
-                                .get(i)
-                                .strip()
-                                .equals(header.cells().get(i).strip()));
+        if (header.cells().stream()
+                .noneMatch(name -> name.strip().equals(row.cells().getFirst().strip()))) {
+            return false;
+        }
+        List<String> cells = row.stripped();
+        List<String> names = header.stripped();
+        if (!cells.equals(names) && new HashSet<>(cells).equals(new HashSet<>(names))) {
+            throw new Unreadable("line " + row.line()
+                    + " has the header's names in another order; load the parts of the file one by one");
+        }
+        return cells.equals(names);
     }
 
     /** A spreadsheet's sum: a label, some gaps, and otherwise only figures. */
@@ -116,7 +127,9 @@ final class CsvRows {
 
     /** With a cell too many or too few, nobody can tell which value belongs to which column. */
     private boolean fits(Row row) {
-        return row.cells().size() >= columns.size() && row.reach() <= columns.size();
+        return row.cells().size() >= columns.size()
+                && row.reach() <= columns.size()
+                && row.cells().size() <= Math.max(columns.size(), layout.usualWidth());
     }
 
     private void observe(Row row) {
@@ -150,17 +163,34 @@ final class CsvRows {
         }
         try (JsonGenerator out = documents.begin()) {
             out.writeStartObject();
-            for (int i = 0; i < columns.size(); i++) {
-                CsvColumn column = columns.get(i);
-                String cell = row.cells().get(i);
-                if (!cell.isBlank() && documents.holdsId(column.name())) {
+            forEachCell(row, (column, cell) -> {
+                if (documents.holdsId(column.name())) {
                     documents.offerId(column.name(), cell.strip());
                 }
-                if (!cell.isBlank() && !column.name().equals(RowBuilder.RESERVED_ID)) {
+                if (!column.name().equals(RowBuilder.RESERVED_ID)) {
+                    Optional.ofNullable(column.misreading(cell)).ifPresent(documents::spoil);
                     column.write(cell, out);
                 }
+            });
+        }
+        documents.finish(row.line(), () -> alone(row));
+    }
+
+    private byte[] alone(Row row) {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        try (JsonGenerator out = JsonRows.JSON.createGenerator(json)) {
+            out.writeStartObject();
+            forEachCell(row, (column, cell) -> column.writeAlone(cell, out));
+        }
+        return json.toByteArray();
+    }
+
+    /** Leaves out the blank ones. */
+    private void forEachCell(Row row, BiConsumer<CsvColumn, String> action) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (!row.cells().get(i).isBlank()) {
+                action.accept(columns.get(i), row.cells().get(i));
             }
         }
-        documents.finish(row.line());
     }
 }

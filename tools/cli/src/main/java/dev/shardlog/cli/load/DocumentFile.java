@@ -1,5 +1,7 @@
 package dev.shardlog.cli.load;
 
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
 import dev.shardlog.runtime.Failure;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -13,11 +15,13 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** A file of JSON Lines, a JSON array or CSV, gzipped or not. */
@@ -31,16 +35,34 @@ public final class DocumentFile {
     private final Path path;
     private final ReadOptions options;
     private final String name;
+    private final Map<String, Field> mapped;
     private long bytesRead;
     private boolean gzipped;
 
     public DocumentFile(Path path, ReadOptions options) {
+        this(path, options, Map.of());
+    }
+
+    private DocumentFile(Path path, ReadOptions options, Map<String, Field> mapped) {
+        this.mapped = mapped;
         if (!Files.isRegularFile(path)) {
             throw Failure.invalid(path + (Files.exists(path) ? " is not a regular file" : " does not exist"));
         }
         this.path = path;
         this.options = options;
         this.name = String.valueOf(path.getFileName()).replaceFirst("(?i)\\.gz$", "");
+    }
+
+    /** The same file, for an index that has these fields. Cells of CSV take their types. */
+    DocumentFile into(Map<String, Field> fields) {
+        return new DocumentFile(path, options, fields);
+    }
+
+    /** Null if the index has no such field. */
+    @Nullable
+    FieldType typeOf(String field) {
+        Field known = mapped.get(field);
+        return known == null ? null : known.type();
     }
 
     /** Reads every row, or throws a {@link Failure} that names the file and the cause. */
@@ -128,7 +150,7 @@ public final class DocumentFile {
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                     .get();
             Charset encoding = text.hasBOM() ? Charset.forName(text.getBOMCharsetName()) : options.encoding();
-            return new BufferedReader(new InputStreamReader(text, encoding.newDecoder()), BUFFER);
+            return new BufferedReader(new UnmarkedReader(new InputStreamReader(text, encoding.newDecoder())), BUFFER);
         } catch (IOException failed) {
             bytes.close();
             throw failed;

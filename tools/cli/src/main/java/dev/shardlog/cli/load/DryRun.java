@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import tools.jackson.core.JacksonException;
 
 /** Stands in for the cluster: it judges each document by the indexers' own rules, and prints those that pass. */
 record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>, CompletableFuture<Rejections>> {
@@ -25,8 +26,12 @@ record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>,
             Write write = writes.get(row);
             try {
                 DocumentWalker.check(mapping, write.doc(), LogRecord.LATEST_RULES);
-            } catch (Failure refused) {
-                rejected.add(new Rejections.Rejection(row, refused.getMessage()));
+            } catch (Failure | JacksonException refused) {
+                rejected.add(new Rejections.Rejection(
+                        row,
+                        refused instanceof JacksonException malformed
+                                ? malformed.getOriginalMessage()
+                                : refused.getMessage()));
                 continue;
             }
             String id = new String(ApiJson.encode(write.id()), UTF_8);

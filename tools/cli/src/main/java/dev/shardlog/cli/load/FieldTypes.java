@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class FieldTypes implements RowSink {
     /** By path, the first line that has a fraction, in quotes or not. */
     private final Map<String, Long> fractions = new HashMap<>();
 
+    /** Those that are objects in some rows only. Their type has to be declared, or whichever row is applied first decides it. */
+    private final Set<String> contested = new HashSet<>();
+
     private FieldTypes() {}
 
     static FieldTypes of(DocumentFile file) {
@@ -64,15 +68,24 @@ final class FieldTypes implements RowSink {
         return fields;
     }
 
-    /** Why fields that hold numbers are text. */
-    List<String> caveats() {
+    /** Why fields that hold numbers are text, of those that the index has not {@code mapped} yet. */
+    List<String> caveats(Set<String> mapped) {
         List<String> caveats = new ArrayList<>();
         paths.forEach((path, kinds) -> {
+            if (mapped.contains(path)) {
+                return;
+            }
             if (hasNumbers(kinds.keySet()) && kinds.containsKey(Kind.TEXT)) {
                 caveats.add("field '" + path + "' holds numbers, and text on line " + kinds.get(Kind.TEXT));
             } else if (isPartlyQuoted(kinds.keySet()) && kinds.containsKey(Kind.CODE) && fractions.containsKey(path)) {
                 caveats.add("field '" + path + "' holds fractions, and on line " + kinds.get(Kind.CODE)
                         + " a code that is too long to go with them");
+            } else if (choose(path, kinds.keySet()).type() == FieldType.TEXT
+                    && (fractions.containsKey(path) || isOnlyQuoted(path, kinds.keySet()))) {
+                caveats.add(
+                        "field '" + path + "' is text, so it will not filter or sort as numbers such as that on line "
+                                + fractions.getOrDefault(path, kinds.get(Kind.QUOTED_NUMBER))
+                                + "; declare its type first if it should");
             }
         });
         return caveats;
@@ -81,6 +94,12 @@ final class FieldTypes implements RowSink {
     /** The first line that has a fraction in this field; 0 for none. */
     long lineOfFraction(String path) {
         return fractions.getOrDefault(path, 0L);
+    }
+
+    private static boolean isOnlyQuoted(String path, Set<Kind> kinds) {
+        return !path.equalsIgnoreCase("id")
+                && kinds.contains(Kind.QUOTED_NUMBER)
+                && Set.of(Kind.QUOTED_NUMBER, Kind.EMPTY).containsAll(kinds);
     }
 
     private static boolean hasNumbers(Set<Kind> kinds) {
@@ -99,10 +118,10 @@ final class FieldTypes implements RowSink {
         if (kinds.contains(Kind.OBJECT)) {
             return Field.of(FieldType.OBJECT);
         }
-        if (NUMBERS.containsAll(kinds)) {
+        if (NUMBERS.containsAll(kinds) && !contested.contains(path)) {
             return kinds.contains(Kind.FRACTION) ? Field.DYNAMIC_DOUBLE : Field.DYNAMIC_LONG;
         }
-        if (isPartlyQuoted(kinds)) {
+        if (NUMBERS.containsAll(kinds) || isPartlyQuoted(kinds)) {
             if (!kinds.contains(Kind.CODE)) {
                 return Field.of(FieldType.DOUBLE);
             }
@@ -199,6 +218,7 @@ final class FieldTypes implements RowSink {
             kinds = new EnumMap<>(Kind.class);
             paths.put(path, kinds);
         } else if (kinds.containsKey(Kind.OBJECT) != (kind == Kind.OBJECT)) {
+            contested.add(path);
             throw Failure.invalid("an object and a value");
         }
         kinds.putIfAbsent(kind, line);

@@ -24,7 +24,7 @@ final class IndexMapping {
     private final String indexOrAlias;
     private final String path;
 
-    /** Differs from {@link #path} once the name is known to stand for several indexes. */
+    /** Differs from {@link #path} once the name is known to be an alias. */
     private String pathToExtend;
 
     IndexMapping(HttpApi api, String index, Duration patience) {
@@ -35,14 +35,14 @@ final class IndexMapping {
         this.pathToExtend = path;
     }
 
-    /** Those of the index that takes the writes. Empty if there is none, or if the token may not read. */
+    /** Those of the index that takes the writes. Empty if there is none. */
     Map<String, Field> fields() {
         try {
-            JsonNode indexes = call("GET", path, "");
+            JsonNode indexes = describe();
             for (Map.Entry<String, JsonNode> index : indexes.properties()) {
                 JsonNode alias = index.getValue().path("aliases").path(indexOrAlias);
                 if (alias.path("is_write_index").asBoolean(indexes.size() == 1)) {
-                    pathToExtend = indexes.size() == 1 ? path : "/" + HttpApi.escape(index.getKey());
+                    pathToExtend = "/" + HttpApi.escape(index.getKey());
                     return MappingJson.parse(
                             Json.object().set("mappings", index.getValue().path("mappings")));
                 }
@@ -56,6 +56,18 @@ final class IndexMapping {
         }
     }
 
+    /** A token may have the right to read, as for a dry run, or only the right to write. */
+    private JsonNode describe() {
+        try {
+            return call("GET", path, "");
+        } catch (Failure refused) {
+            if (refused.kind() != Failure.Kind.FORBIDDEN) {
+                throw refused;
+            }
+            return call("GET", "/_log/mappings" + path, "");
+        }
+    }
+
     /**
      * Creates the index if need be. A field that it has already keeps its type. Numbers are left to the index, whose own
      * type for them stays exact whatever a later file holds.
@@ -66,7 +78,7 @@ final class IndexMapping {
             return;
         }
         Map<String, Field> declared = new HashMap<>(fields);
-        declared.values().removeIf(field -> field.dynamicNumber() || field.type() == FieldType.OBJECT);
+        declared.values().removeIf(field -> field.dynamicNumber());
         if (!extend(declared)) {
             declared.forEach((name, field) -> extend(Map.of(name, field)));
         }

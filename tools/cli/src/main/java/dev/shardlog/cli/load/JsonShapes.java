@@ -4,6 +4,7 @@ import java.io.Reader;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -17,6 +18,11 @@ final class JsonShapes {
     private static final Set<String> ACTIONS = Set.of("index", "create", "update", "delete");
     private static final Set<String> ACTION_FIELDS = Set.of("_id", "_index", "_type", "routing", "_routing");
     private static final String SOURCE = "_source";
+
+    /** What an API puts beside the list on each page. */
+    private static final Pattern PAGING = Pattern.compile(
+            "(?i)_?((current|next|prev(ious)?|last|per|has|total|num)_?){0,2}"
+                    + "(pages?|page_?(size|info|token|count|number)|paging|pagination|count|total|items_?count|limit|offset|skip|cursor|next|prev(ious)?|more|links|meta)");
 
     enum Shape {
         /** Each value is a document. */
@@ -36,6 +42,9 @@ final class JsonShapes {
     private @Nullable String firstIndex;
     private @Nullable Action action;
     private @Nullable JsonNode actionJustRead;
+
+    /** Whether the last value stood where an action should, and was none. */
+    private boolean afterBrokenAction;
 
     JsonShapes(Shape shape, RowBuilder documents) {
         this.shape = shape;
@@ -118,8 +127,11 @@ final class JsonShapes {
     void finish(long line) {
         JsonNode read = actionJustRead;
         actionJustRead = null;
+        boolean wantsAction = shape == Shape.BULK && action == null;
         action = null;
-        if (read == null || documents.isSpoiled()) {
+        if (wantsAction && documents.isSpoiled()) {
+            rejectInPlaceOfAction(line, documents.problem());
+        } else if (read == null) {
             documents.finish(line);
         } else {
             takeAction(line, read);
@@ -128,8 +140,22 @@ final class JsonShapes {
 
     void reject(long line, String reason) {
         actionJustRead = null;
-        action = null;
-        documents.reject(line, reason);
+        if (shape == Shape.BULK && action == null) {
+            rejectInPlaceOfAction(line, reason);
+        } else {
+            action = null;
+            documents.reject(line, reason);
+        }
+    }
+
+    /** A broken action and its document are one row, as they will be once it is mended. */
+    private void rejectInPlaceOfAction(long line, String reason) {
+        if (afterBrokenAction) {
+            documents.rejectRest(line, reason);
+        } else {
+            documents.reject(line, reason);
+        }
+        afterBrokenAction = !afterBrokenAction;
     }
 
     void end() {
@@ -142,9 +168,10 @@ final class JsonShapes {
         String verb = read.size() == 1 ? read.propertyNames().iterator().next() : "";
         JsonNode target = read.path(verb);
         if (!ACTIONS.contains(verb) || !target.isObject()) {
-            documents.reject(line, "the file is in the format of _bulk, and this is no action");
+            rejectInPlaceOfAction(line, "the file is in the format of _bulk, and this is no action");
             return;
         }
+        afterBrokenAction = false;
         String problem = target.has("_index") ? otherIndex(target.get("_index").asString("")) : null;
         for (String name : target.propertyNames()) {
             if (!ACTION_FIELDS.contains(name) || !target.get(name).isValueNode()) {
@@ -198,6 +225,7 @@ final class JsonShapes {
         out.writeStartObject();
         Set<String> names = new HashSet<>();
         String wrapped = null;
+        boolean isAction = false;
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String name = parser.currentName();
             JsonToken value = parser.nextToken();
@@ -215,19 +243,23 @@ final class JsonShapes {
                 if (value == JsonToken.VALUE_STRING || value.isNumeric()) {
                     documents.offerId(name, parser.getString());
                 } else {
-                    documents.spoil("its id, '" + name + "', is neither text nor a number");
+                    documents.offerUnfitId(name);
                 }
             }
-            boolean mayBeAction = shape == Shape.PLAIN && value == JsonToken.START_OBJECT && ACTIONS.contains(name);
+            boolean mayBeAction = shape != Shape.HITS && value == JsonToken.START_OBJECT && ACTIONS.contains(name);
             if (name.equals(RowBuilder.RESERVED_ID)) {
                 parser.skipChildren();
             } else if (copyField(name, parser, out)) {
                 wrapped = "it only wraps a list, '" + name + "'; load the list itself, as a JSON array";
             } else if (mayBeAction) {
-                wrapped = "it is an action of _bulk, unlike the first row";
+                wrapped = "it is an action of _bulk, "
+                        + (shape == Shape.BULK ? "where a document should be" : "unlike the first row");
+                isAction = shape == Shape.BULK;
             }
         }
-        if (wrapped != null && names.size() == 1 && !documents.hasId()) {
+        if (wrapped != null
+                && names.stream().filter(PAGING.asMatchPredicate().negate()).count() <= 1
+                && (isAction || !documents.hasId())) {
             documents.spoil(wrapped);
         }
         out.writeEndObject();

@@ -84,8 +84,7 @@ public final class LoadCommand extends CliCommand {
         }
         DocumentFile documents =
                 new DocumentFile(file, new ReadOptions(idField, charset(), delimiter(), headerLine, quotes));
-        FieldTypes types = FieldTypes.of(documents);
-        Loader.Progress done = dryRun ? rehearse(documents, types, out) : load(documents, types, out);
+        Loader.Progress done = dryRun ? rehearse(documents, out) : load(documents, out);
         if (done.rejected() > 0) {
             throw Failure.invalid(String.format(
                     Locale.ROOT, "%,d of %,d rows were rejected", done.rejected(), done.rejected() + done.loaded()));
@@ -114,14 +113,15 @@ public final class LoadCommand extends CliCommand {
         }
     }
 
-    private Loader.Progress rehearse(DocumentFile documents, FieldTypes types, PrintWriter out) {
+    private Loader.Progress rehearse(DocumentFile untyped, PrintWriter out) {
         Map<String, Field> existing = Map.of();
         try (HttpApi api = new HttpApi(cluster.urls(), cluster.token(), cluster.trust())) {
             existing = new IndexMapping(api, index, Duration.ZERO).fields();
         } catch (Failure | IOException noCluster) {
             warn("note: no cluster was asked, so the rows are checked as for a new index");
         }
-        Mapping mapping = new Mapping(index, 0, settle(types, existing));
+        DocumentFile documents = untyped.into(existing);
+        Mapping mapping = new Mapping(index, 0, settle(FieldTypes.of(documents), existing));
         return new Loader(new DryRun(mapping, out), index, documents, new Report(null)).run();
     }
 
@@ -137,7 +137,7 @@ public final class LoadCommand extends CliCommand {
             warn("note: the fields are " + String.join(", ", shown.subList(0, Math.min(FIELDS_SHOWN, shown.size())))
                     + (shown.size() > FIELDS_SHOWN ? " and " + (shown.size() - FIELDS_SHOWN) + " more" : ""));
         }
-        types.caveats().forEach(caveat -> warn("note: " + caveat));
+        types.caveats(existing.keySet()).forEach(caveat -> warn("note: " + caveat));
         fields.putAll(existing);
         return fields;
     }
@@ -153,11 +153,13 @@ public final class LoadCommand extends CliCommand {
         });
     }
 
-    private Loader.Progress load(DocumentFile documents, FieldTypes types, PrintWriter out) throws IOException {
+    private Loader.Progress load(DocumentFile untyped, PrintWriter out) throws IOException {
         try (ShardlogClient client = ShardlogClient.connect(cluster.urls(), cluster.token(), cluster.trust())) {
             long beganNs = System.nanoTime();
             IndexMapping mapping = new IndexMapping(client.http(), index, Loader.PATIENCE);
             Map<String, Field> existing = mapping.fields();
+            DocumentFile documents = untyped.into(existing);
+            FieldTypes types = FieldTypes.of(documents);
             Map<String, Field> added = settle(types, existing);
             added.keySet().removeAll(existing.keySet());
             if (!added.isEmpty()) {

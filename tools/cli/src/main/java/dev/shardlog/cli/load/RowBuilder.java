@@ -1,6 +1,7 @@
 package dev.shardlog.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.protocol.Limits;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -26,6 +28,7 @@ final class RowBuilder {
     private long rows;
     private @Nullable String id;
     private @Nullable String problem;
+    private @Nullable String unfitIdField;
     private int idRank;
     private boolean derivedAny;
 
@@ -49,21 +52,39 @@ final class RowBuilder {
         json.reset();
         id = null;
         problem = null;
+        unfitIdField = null;
         idRank = 0;
         return JsonRows.JSON.createGenerator(json);
     }
 
     /** Takes the value of a field that {@link #holdsId}. */
     void offerId(String field, String value) {
-        int rank = field.equals(RESERVED_ID) ? 3 : field.equals("id") ? 2 : 1;
-        if (rank > idRank) {
+        if (outranks(field)) {
             id = value;
-            idRank = rank;
+            unfitIdField = null;
         }
+    }
+
+    /** Such a field holds something that can be no id. That spoils the row, unless a better one gives the id. */
+    void offerUnfitId(String field) {
+        if (outranks(field)) {
+            unfitIdField = field;
+        }
+    }
+
+    private boolean outranks(String field) {
+        int before = idRank;
+        idRank = Math.max(idRank, field.equals(RESERVED_ID) ? 3 : field.equals("id") ? 2 : 1);
+        return idRank > before;
     }
 
     boolean isSpoiled() {
         return problem != null;
+    }
+
+    /** Why a row that {@link #isSpoiled} is. */
+    String problem() {
+        return requireNonNull(problem);
     }
 
     boolean hasId() {
@@ -88,6 +109,14 @@ final class RowBuilder {
     }
 
     void finish(long line) {
+        finish(line, json::toByteArray);
+    }
+
+    /** @param content gives what a derived id is made from, which must depend on this row alone */
+    void finish(long line, Supplier<byte[]> content) {
+        if (unfitIdField != null) {
+            spoil("its id, '" + unfitIdField + "', is neither text nor a number");
+        }
         if (id == null && idField != null) {
             spoil("it has no '" + idField + "' to use as its id");
         }
@@ -96,13 +125,17 @@ final class RowBuilder {
             return;
         }
         rows++;
-        byte[] document = json.toByteArray();
-        sink.document(line, id == null ? derivedId(line, document) : id, document);
+        sink.document(line, id == null ? derivedId(line, content.get()) : id, json.toByteArray());
     }
 
     /** A rejected row is counted too, so that mending it leaves the derived ids of later rows as they were. */
     void reject(long line, String reason) {
         rows++;
+        sink.rejected(line, reason);
+    }
+
+    /** Rejects the second half of a row that has been counted. */
+    void rejectRest(long line, String reason) {
         sink.rejected(line, reason);
     }
 

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +48,7 @@ class FieldTypesTest {
                         "code text",
                         "box object",
                         "box.new boolean");
-        assertThat(types.caveats()).containsExactly("field 'size' holds numbers, and text on line 2");
+        assertThat(types.caveats(Set.of())).containsExactly("field 'size' holds numbers, and text on line 2");
         assertThat(types.lineOfFraction("price")).isEqualTo(2);
     }
 
@@ -58,7 +59,7 @@ class FieldTypesTest {
                 {'gap':'','mixed':'0.5','huge':9876543210987654321}
                 """);
         assertThat(labels(types)).containsExactly("gap long", "mixed text", "huge text");
-        assertThat(types.caveats())
+        assertThat(types.caveats(Set.of()))
                 .containsExactly(
                         "field 'mixed' holds fractions, and on line 1 a code that is too long to go with them",
                         "field 'huge' holds numbers, and text on line 2");
@@ -86,12 +87,17 @@ class FieldTypesTest {
         Mapping mapping =
                 new Mapping("p", 0, of("f.jsonl", "{'id':1,'box':{'n':1}}").fields());
         Rejections rejections = new DryRun(mapping, new PrintWriter(printed))
-                .apply(Stream.of("{'box':5}", "{'Nr.':1}", "{'box':{'n':'x'}}", "{'box':{'n':2}}")
+                .apply(Stream.of(
+                                "{'box':5}",
+                                "{'Nr.':1}",
+                                "{'box':{'n':'x'}}",
+                                "{'box':{'n':2}}",
+                                "{'box':{'n':1,'n':2}}")
                         .map(json -> Write.of(
                                 Op.UPSERT, "p", "a", json.replace('\'', '"').getBytes(StandardCharsets.UTF_8)))
                         .toList())
                 .join();
-        assertThat(rejections.rejected()).extracting(Rejections.Rejection::ack).containsExactly(0, 1, 2);
+        assertThat(rejections.rejected()).extracting(Rejections.Rejection::ack).containsExactly(0, 1, 2, 4);
         assertThat(printed).hasToString("{\"_id\":\"a\",\"box\":{\"n\":2}}\n");
     }
 }

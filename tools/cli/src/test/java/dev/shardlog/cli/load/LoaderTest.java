@@ -13,10 +13,12 @@ import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LoaderTest {
     private static final int ROWS = 50_000;
+    private static final List<Write> ONE_WRITE = List.of(Write.upsert("things", "a", "{}"));
 
     @TempDir
     Path folder;
@@ -117,16 +120,37 @@ class LoaderTest {
         assertThat(rejections).containsExactly("2: an id must have 1 to 512 bytes, not 513");
     }
 
+    private static CheckedAppend asking(Function<List<Ack>, CompletableFuture<Rejections>> ask, Duration patience) {
+        return new CheckedAppend(
+                writes -> completedFuture(Collections.nCopies(writes.size(), new Ack(0, 0, 0))), ask, patience);
+    }
+
     @Test
-    void silentIndexersAreAskedOnceAndDoNotStopTheLoad() throws IOException {
-        AtomicLong asked = new AtomicLong();
-        CheckedAppend append = new CheckedAppend(
-                writes -> completedFuture(Collections.nCopies(writes.size(), new Ack(0, 0, 0))), acks -> {
-                    asked.incrementAndGet();
-                    return failedFuture(Failure.unknown("no answer"));
-                });
+    void silentIndexersAreWaitedForOnceAndDoNotStopTheLoad() throws IOException {
+        List<CompletableFuture<Rejections>> asked = new CopyOnWriteArrayList<>();
+        CheckedAppend append = asking(
+                acks -> {
+                    asked.add(new CompletableFuture<>());
+                    return asked.getLast();
+                },
+                Duration.ZERO);
+        assertThat(append.apply(ONE_WRITE).join().unknown()).isOne();
         assertThat(loader(manyRows(), append).run()).isEqualTo(new Loader.Progress(ROWS, 0, 1));
-        assertThat(asked).hasValue(1);
+        assertThat(asked).hasSize(2);
+
+        asked.getLast().complete(Rejections.NONE);
+        append.apply(ONE_WRITE).join();
+        assertThat(asked).as("the questions, once the indexers are back").hasSize(3);
+    }
+
+    @Test
+    void aBrokenConnectionLeavesNoRowUnchecked() {
+        AtomicLong asked = new AtomicLong();
+        Rejections found = new Rejections(List.of(new Rejections.Rejection(0, "it does not fit")), 0);
+        CheckedAppend append = asking(
+                acks -> asked.incrementAndGet() == 1 ? failedFuture(Failure.unknown("reset")) : completedFuture(found),
+                Duration.ofMinutes(1));
+        assertThat(append.apply(ONE_WRITE).join()).isEqualTo(found);
     }
 
     @Test

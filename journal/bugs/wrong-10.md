@@ -1,0 +1,16 @@
+# wrong-10: `load` typed a file without regard to the index
+
+**Found by** the testers of stress and of clients, who were models. A second file's `012345` became 12345, `1.299` a fraction and `20260203` a moment in 1970. With a `write` token, cents were dropped with status 0.
+
+**Cause.** A column's type came from the file alone, and the index then coerced the text. A 403 for the mapping counted as no fields. Numbers were never declared, so an object in another row could win the race to be mapped.
+
+**Fix.** The mapping is read first. A cell of CSV is written as its field's type, and its row is rejected if the field would change its meaning. `GET /_log/mappings/NAME` shows a `write` token the fields that it writes to.
+Objects are declared, and so are numbers that are objects in other rows.
+
+**Not chosen.** Opening `GET /INDEX` to `write` tokens, which would list every index and alias. Probing with declarations, which makes fields.
+
+**Tests.** `MisreadingTest.aCellIsTypedByTheIndexOrRejected` and `aNumberThatIsAnObjectInOtherRowsIsDeclared`; `AliasesTest.aTokenThatOnlyWritesSeesTheFieldsThatItWritesTo`.
+
+**Cost.** One more route. `load` reaches the cluster before it reads the file. A zero-padded quantity is now rejected by a field of numbers.
+
+**Left.** JSON has types of its own, so its values are coerced as OpenSearch would: `"012345"` in a field of numbers is 12345.

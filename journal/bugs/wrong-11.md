@@ -1,0 +1,27 @@
+# wrong-11: `load` misread files with status 0
+
+**The misreadings are fixed. One needless refusal and one missing note are open.**
+
+**Found by** the testers of clients, of public reports and of stress, who were models, and in the project's own records. The last three rows were found by a later tester of clients.
+
+| Input | Cause | Now |
+|---|---|---|
+| A cell too many before an empty last one | Empty cells beyond the header never counted | Rejected, unless most rows have as many |
+| Lists like `12,10` | Each column chose its decimal mark alone | Text if another column has points. Decimal commas always get a note |
+| Prices all in quotes, or mostly `\N` | A note needed bare numbers, or a majority | A note |
+| Joined exports, or a doubled byte-order mark | Only the first mark was dropped | Dropped at the start of any line. A header in another order is refused |
+| A header with unnamed last columns | They were cut off, or it passed for a title | `column_N`, or refused if it may be a title |
+| Pages of an API as JSON Lines | Only a list with nothing beside it was noticed | Rejected if the other names are those of paging |
+| A row of totals in another language | English words only | Those of some more languages |
+| An action of `_bulk` where a document should be | Checked only in plain files | Rejected |
+| A nested repeated key in a dry run | The parser's exception was not caught | Rejected, as in a real run |
+| An object named `id` beside `_id` | Checked although unused | Loaded |
+
+**Wrong first guess.** That any decimal point elsewhere makes commas doubtful. `,5` and `24,05` can be no lists, and settle it.
+
+**Tests.** `MisreadingTest`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
+
+**Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected.
+
+**Open, and not tried.** A TSV cell like `"Nordic" pine shelf` refuses the file, naming `--quotes text`; `MisreadingTest.aCellOfTsvMayStartWithAQuotedWord` shows it. Ids that repeat over 20,000 rows apart get no note.
+Pages and totals are told by lists of words, so other words pass.

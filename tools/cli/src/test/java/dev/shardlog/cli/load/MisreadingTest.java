@@ -1,0 +1,160 @@
+package dev.shardlog.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shardlog.documents.mapping.Field;
+import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.testkit.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files that could be read in a way that their owner did not mean. Single quotes stand for double ones. */
+class MisreadingTest implements RowSink {
+    @TempDir
+    Path folder;
+
+    private final List<String> ids = new ArrayList<>();
+    private final List<String> rows = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
+    private Map<String, Field> mapped = Map.of();
+
+    @Override
+    public void document(long line, String id, byte[] json) {
+        ids.add(id);
+        rows.add(new String(json, UTF_8).replace('"', '\''));
+    }
+
+    @Override
+    public void rejected(long line, String reason) {
+        rows.add("line " + line + ": " + reason);
+    }
+
+    @Override
+    public void note(String text) {
+        notes.add(text);
+    }
+
+    private FieldTypes read(String name, String text) throws IOException {
+        List.of(ids, rows, notes).forEach(List::clear);
+        Path path = Files.writeString(folder.resolve(name), text.replace('\'', '"'));
+        DocumentFile file = new DocumentFile(path, ReadOptions.DEFAULT).into(mapped);
+        file.read(this);
+        FieldTypes types = FieldTypes.of(file);
+        notes.addAll(types.caveats(mapped.keySet()));
+        return types;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            f.csv    | title,price/Pot,10/Pan,%s/Lid,12                                | 24,50     | 24.50
+            f.csv    | title,price/Pot,10/Pan,%s/Lid,12                                | ask us    | 24
+            f.ndjson | {'index':{}}/{'n':1}/%s/{'n':2}/{'index':{}}/{'n':3}            | {'index': | {'index':{}}
+            f.ndjson | {'index':{}}/{'n':1}/%s/{'n':2}/{'index':{}}/{'n':3}            | {'in':{}} | {'index':{}}
+            """)
+    void mendingOneRowChangesNoOtherRowsId(String name, String lines, String wrong, String mended) throws IOException {
+        read(name, lines.replace('/', '\n').formatted(wrong));
+        List<String> before = List.of(ids.getFirst(), ids.getLast());
+        mapped = Map.of("price", Field.of(FieldType.DOUBLE));
+        read(name, lines.replace('/', '\n').formatted(mended));
+        assertThat(ids).hasSize(3).containsAll(before);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            KEYWORD | 8          | 8.5    | {'id':1,'v':'8'}
+            LONG    | 012345     | 7      | line 2: the index maps 'v' as long, and '012345' would lose
+            DOUBLE  | 1.299      | 2.450  | line 2: the index maps 'v' as double, and '1.299' has a mark
+            DOUBLE  | 1.299      | 2.5    | {'id':1,'v':1.299}
+            DOUBLE  | 24,50      | ask us | {'id':1,'v':24.50}
+            BOOLEAN | TRUE       | maybe  | {'id':1,'v':true}
+            DATE    | 20260203   | 2026   | line 2: the index maps 'v' as date, and '20260203' would be
+            DATE    | 2026       | 2027   | {'id':1,'v':'2026'}
+            """)
+    void aCellIsTypedByTheIndexOrRejected(FieldType type, String cell, String other, String row) throws IOException {
+        mapped = Map.of("v", Field.of(type));
+        read("f.csv", "id;v\n1;" + cell + "\n2;" + other + "\n");
+        assertThat(rows.getFirst()).startsWith(row);
+    }
+
+    @Test
+    void aNumberThatIsAnObjectInOtherRowsIsDeclared() throws IOException {
+        assertThat(read("f.jsonl", "{'price':24.5}\n{'price':{'amount':1}}").fields())
+                .containsEntry("price", Field.of(FieldType.DOUBLE));
+    }
+
+    @Test
+    void aCellTooManyIsFoundBeforeAnEmptyLastOne() throws IOException {
+        String file = "id,price,note\nA,12,new\nB,24,50,\nC,14,\n";
+        for (String saved : List.of(file, file.replace("\n", ",\n"))) {
+            read("f.csv", saved);
+            assertThat(ids).containsExactly("A", "C");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            f.csv   | id;v;price/A;12,10;24.50/B;12,1;9.90      | 'v' is loaded as text
+            f.csv   | id;v/A;12,10/B;12,1                       | 'v' is loaded as numbers with decimal commas
+            f.csv   | id,v/A,9/B,NULL/C,NULL/D,NULL             | 'v' is loaded as text
+            f.jsonl | {'id':1,'v':'9.50'}/{'id':2,'v':'120.00'} | 'v' is text
+            f.jsonl | {'id':1,'v':'-'}/{'id':2,'v':'120.50'}    | 'v' is text
+            """)
+    void aNoteSaysHowDoubtfulNumbersWereRead(String name, String lines, String note) throws IOException {
+        read(name, lines.replace('/', '\n'));
+        assertThat(notes).anyMatch(text -> text.contains(note));
+    }
+
+    @Test
+    void joinedExportsLoadLikeOneUnlessTheirColumnsDiffer() throws IOException {
+        read("f.csv", "\uFEFF\uFEFFid,price\r\nA,1.5\r\n\uFEFF'id','price'\r\nB,3\r\n");
+        assertThat(rows).containsExactly("{'id':'A','price':1.5}", "{'id':'B','price':3.0}");
+        assertThatThrownBy(() -> read("f.csv", "id,title\nA,Pot\ntitle,id\nPan,B\n"))
+                .hasMessageContaining("line 3 has the header's names in another order");
+    }
+
+    @Test
+    void aHeaderMayLeaveItsLastColumnsUnnamed() throws IOException {
+        read("f.csv", "id,title,color,\nA,Pot,red,sale\nB,Pan,blue,\n");
+        assertThat(rows.getFirst()).isEqualTo("{'id':'A','title':'Pot','color':'red','column_4':'sale'}");
+        assertThatThrownBy(() -> read("f.csv", "id,title,,\npot,Pot,red,sale\npan,Pan,blue,new\n"))
+                .hasMessageContaining("--header-line");
+    }
+
+    @Test
+    void pagesAndTotalsAreNoProducts() throws IOException {
+        read("f.jsonl", "{'page':1,'total':2,'products':[{'id':1}]}\n{'order':7,'lines':[{'id':1}]}");
+        assertThat(rows.getFirst()).startsWith("line 1: it only wraps a list");
+        assertThat(ids).hasSize(1);
+        read("f.csv", "id;title;price\nA;Topf;12\nSumme;;12\n");
+        assertThat(ids).containsExactly("A");
+    }
+
+    @Test
+    void anActionIsNoDocument() throws IOException {
+        read("f.ndjson", "{'index':{'_id':'2'}}\n{'index':{'_id':'3'}}\n");
+        assertThat(ids).isEmpty();
+    }
+
+    @Test
+    void aFieldNamedIdMayHoldAnythingBesideAReservedId() throws IOException {
+        read("f.json", "{'_source':{'id':{'shop':7}},'_id':'a'}\n{'_source':{'id':[1]}}");
+        assertThat(ids).containsExactly("a");
+    }
+
+    @Test
+    @KnownBug(id = "wrong-11", failsWith = "is malformed CSV")
+    void aCellOfTsvMayStartWithAQuotedWord() throws IOException {
+        read("f.tsv", "id\ttitle\nA\t'Nordic' pine shelf\nB\tLamp\n");
+        assertThat(ids).containsExactly("A", "B");
+    }
+}
