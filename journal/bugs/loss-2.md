@@ -10,17 +10,22 @@ A write in between belonged to the old generation, and the drop deleted it along
 
 **The same mistake elsewhere.**
 
-- A writer that had not heard of the change took writes from a sender that had. It now turns away any version of the aliases but its own.
+- A writer that had not heard of the change took writes from a sender that had. It now turns such a message away, unless the sender says that it names nothing which is being deleted.
 - An entry that was parked during a takeover was judged when it arrived. It is now judged when it gets its position.
 - A resent swap gets its 404 after the fence and before the drops. That is now enough.
+
+**What the first fix broke.** A tester, a model, found three faults in it.
+
+- It turned away every sender that was ahead. A writer that missed one change just before an outage of the metadata then took no write at all.
+- A name that was being deleted counted as no index, although writes had made its next one. So a delete of such a document got 404, and a search by a pattern left it out.
 
 **Not chosen.** Refusing writes until every shard has its drop. One dead shard would then stop that name in all, and with it each Java producer that writes there.
 
 **Tests.** `NameChangesTest.aWriteThatComesBeforeTheDropsBelongsToTheNextGeneration` and `aWriterThatHasNotHeardOfARemovalLogsNothingFromASenderThatHas`. Each fails with its part
-taken out. The parked entry has no test of its own, and the random simulator removes no alias.
+taken out, as do `aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherIndexes` and `anIndexThatWritesMakeDuringADeletionIsOneForDeletesAndPatterns`. The parked entry has no test of its own, and the random simulator removes no alias.
 
-**Cost,** not measured. While a name is being deleted, writers decode each entry. A sender that is ahead of a writer tries again after its backoff. If the metadata goes down within
-the milliseconds in which only some nodes have heard of a change of names, those nodes' writes to the other writers wait until it is back.
+**Cost,** not measured. From a deletion until the next change of names, senders look at the names in each entry, and so do writers while it is unfinished. A Java client of 0.3.0 says nothing of its names,
+so all its writes wait at a writer that has missed a change. The table of aliases and `Append` each have one more field.
 
 **Left.** After a `DELETE` has got 503, a sender and a writer that have both not heard of it can still log a write in the old index. That ends when the writer hears, or loses its shards.
 If a shard has forgotten the drops' producer, its writes to that name wait for the end of the deletion.

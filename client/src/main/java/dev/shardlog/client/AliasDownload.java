@@ -38,7 +38,7 @@ final class AliasDownload {
         byName.putAll(page.part().byName());
         String next = page.next();
         return next == null
-                ? completedFuture(new Aliases(version, byName))
+                ? completedFuture(new Aliases(version, byName, page.part().ending()))
                 : ask(next).thenCompose(later -> take(later, version));
     }
 }

@@ -59,6 +59,7 @@ public final class Router {
         final BitSet answered = new BitSet();
         long sentNs;
         int bytes;
+        boolean settled = true;
         Loop.Timer timer = () -> {};
 
         Call(Address writer, Window window, Duration timeout) {
@@ -72,6 +73,8 @@ public final class Router {
             attempt.shipment().sent();
             bytes += attempt.shipment().bytes();
             window.take(attempt);
+            Set<String> ending = attempt.lane().flow.aliases.ending();
+            settled &= ending.isEmpty() || !attempt.shipment().entry().writesTo(ending::contains);
         }
 
         void send() {
@@ -83,7 +86,7 @@ public final class Router {
             loop.when(
                     detours.call(
                             writer,
-                            new Append(entries.array(), attempts.getFirst().aliases()),
+                            new Append(entries.array(), attempts.getFirst().aliases(), settled),
                             timeout.multipliedBy(LONGEST_TIMEOUTS),
                             this::hear),
                     answers -> {

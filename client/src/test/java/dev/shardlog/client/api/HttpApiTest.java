@@ -279,6 +279,7 @@ class HttpApiTest {
         node.answer = null;
         try (HttpApi api = new HttpApi(List.of(url, url), "token")) {
             assertFails(api.call("POST", "/things/_doc", "{}"), Failure.Kind.UNKNOWN, "http://127.0.0.1");
+        }
     }
 
     /** Each request has a connection of its own, and a client with little CPU cannot finish so many handshakes in time. */

@@ -5,6 +5,7 @@ import dev.shardlog.runtime.Request;
 import dev.shardlog.runtime.WireName;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises whenever a name's writes are sent elsewhere, an index is deleted, or a name is reserved for an alias
  * @param byName the names that are or were aliases; any other stands for itself
+ * @param ending names whose generation had ended by this version, and whose drop some shard may still lack
  */
-public record Aliases(long version, Map<String, Alias> byName) {
-    public static final Aliases NONE = new Aliases(0, Map.of());
+public record Aliases(long version, Map<String, Alias> byName, Set<String> ending) {
+    public static final Aliases NONE = new Aliases(0, Map.of(), Set.of());
 
     /** A {@link Page} ends once it has this many names and former indexes. */
     public static final int PAGE_ROWS = 2000;

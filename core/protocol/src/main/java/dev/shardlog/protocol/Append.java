@@ -8,9 +8,15 @@ import java.util.List;
  * Entries for shards of one writer, joined end to end. Each is answered once, as soon as its own shard can.
  *
  * @param aliases the version of {@link Aliases} that the entries' indexes are right for
+ * @param settled whether none of those indexes is {@linkplain Aliases#ending ending}, so that a writer with earlier aliases may take them
  */
 @WireName("writer.append")
-public record Append(byte[] entries, long aliases) implements Request<Append.Answers>, Request.FromClient {
+public record Append(byte[] entries, long aliases, boolean settled)
+        implements Request<Append.Answers>, Request.FromClient {
+    public Append(byte[] entries, long aliases) {
+        this(entries, aliases, false);
+    }
+
     @Override
     public void refuseWhatOnlyNodesMay() {
         Entry.split(entries, 0, entries.length).forEach(Entry::refuseClusterOps);

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The writes to one shard of one request, or of consecutive ones. They are logged together or not at all. This is a view of the bytes, which a
@@ -208,6 +209,25 @@ public final class Entry {
                 throw new Failure(Failure.Kind.DENIED, "only the cluster itself logs a " + op.label());
             }
         }
+    }
+
+    /** Whether some write to a document names one of these indexes. It decodes a name only where it changes. */
+    public boolean writesTo(Predicate<String> indexes) {
+        int lastFrom = 0;
+        int lastTo = -1;
+        for (int next = at + HEADER_BYTES; next < at + size(); next += (int) lengthOfWriteAt(next)) {
+            int from = next + WRITE_HEADER_BYTES;
+            int to = from + Byte.toUnsignedInt(array[next + 1]);
+            if (Op.coded(array[next]).isForDocument()
+                    && (lastTo < 0 || !Arrays.equals(array, from, to, array, lastFrom, lastTo))) {
+                if (indexes.test(new String(array, from, to - from, UTF_8))) {
+                    return true;
+                }
+                lastFrom = from;
+                lastTo = to;
+            }
+        }
+        return false;
     }
 
     private long lengthOfWriteAt(int start) {

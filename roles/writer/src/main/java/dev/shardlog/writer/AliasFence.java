@@ -7,10 +7,10 @@ import dev.shardlog.documents.mapping.AliasHistory;
 import dev.shardlog.documents.mapping.Reservations;
 import dev.shardlog.log.ShardLog;
 import dev.shardlog.protocol.Aliases;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Append.Verdict;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.LastEntries;
-import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,10 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sees that a write is logged only where its name means what its sender took it to mean. It keeps out new entries whose senders
- * resolved names by other {@link Aliases} than this writer knows, and writes to {@linkplain Reservations reserved} names. A write to
+ * resolved names by older {@link Aliases} than this writer knows, and writes to {@linkplain Reservations reserved} names. A write to
  * a name that is being deleted goes behind its shard's drop.
  */
 final class AliasFence {
+    /** What an {@link Append} says of the names in its entries. */
+    record Basis(long aliases, boolean settled) {}
+
     private final OwnedShards shards;
     private final AliasHistory history = new AliasHistory();
     private final DueDrops drops = new DueDrops();
@@ -70,23 +73,16 @@ final class AliasFence {
     /**
      * Stages the drops that must come before an entry, and returns why it cannot be logged as a new one, if so. Call it in the
      * turn in which the log is offered the entry.
-     *
-     * @param version that of the aliases which its sender used
      */
     @Nullable
-    Verdict admit(ShardLog log, Entry entry, long version) {
-        if (version != aliases.version()) {
-            // A later version may have ended a name's generation, whose drop this writer does not know to be due.
-            return version < aliases.version() ? Verdict.STALE : Verdict.OUT_OF_ORDER;
+    Verdict admit(ShardLog log, Entry entry, Basis basis) {
+        if (basis.aliases() < aliases.version()) {
+            return Verdict.STALE;
         }
-        if (reserved.isEmpty() && drops.isEmpty()) {
-            return null;
-        }
-        boolean waits = entry.writes().stream()
-                .filter(write -> write.op().isForDocument())
-                .map(Write::index)
-                .distinct()
-                .anyMatch(name -> reserved.contains(name) || !drops.stage(name, log));
+        // A later version may have ended a name's generation, whose drop this writer does not know to be due.
+        boolean waits = (basis.aliases() > aliases.version() && !basis.settled())
+                || ((!reserved.isEmpty() || !drops.isEmpty())
+                        && entry.writesTo(name -> reserved.contains(name) || !drops.stage(name, log)));
         return waits ? Verdict.OUT_OF_ORDER : null;
     }
 
@@ -95,12 +91,12 @@ final class AliasFence {
         int rows = 0;
         for (Map.Entry<String, Aliases.Alias> alias : sorted.tailMap(name).entrySet()) {
             if (rows >= Aliases.PAGE_ROWS) {
-                return new Aliases.Page(new Aliases(aliases.version(), part), alias.getKey());
+                return new Aliases.Page(new Aliases(aliases.version(), part, Set.of()), alias.getKey());
             }
             part.put(alias.getKey(), alias.getValue());
             rows += 1 + alias.getValue().former().size();
         }
-        return new Aliases.Page(new Aliases(aliases.version(), part), null);
+        return new Aliases.Page(new Aliases(aliases.version(), part, aliases.ending()), null);
     }
 
     private LastEntries.Found find(LastEntries asked) {

@@ -58,6 +58,7 @@ final class Intake {
         }
         Reply reply = new Reply(entries.size(), loop.nowNs(), earlyParts, this::hasNews);
         inFlight.addLast(reply);
+        AliasFence.Basis basis = new AliasFence.Basis(append.aliases(), append.settled());
         for (int place = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
             try {
@@ -74,7 +75,7 @@ final class Intake {
                 heldBytesAtMost += hasRoom ? entry.size() : 0;
                 refusals += hasRoom ? 0 : 1;
                 reply.measure(place, entry, shard.meter);
-                shard.offer(entry, append.aliases(), reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
+                shard.offer(entry, basis, reply, place, hasRoom ? refusalOfKey(entry) : Verdict.OVERLOADED);
             }
         }
         return reply.last();

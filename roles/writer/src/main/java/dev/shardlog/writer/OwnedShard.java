@@ -25,7 +25,7 @@ final class OwnedShard {
 
     private record Parked(
             Entry entry,
-            long aliases,
+            AliasFence.Basis basis,
             Reply reply,
             int place,
             @Nullable Verdict refusal) {}
@@ -102,13 +102,13 @@ final class OwnedShard {
     }
 
     /** Entries wait out a takeover here, since it is usually quicker than a client's pause before a resend. */
-    void offer(Entry entry, long aliases, Reply reply, int place, @Nullable Verdict refusal) {
+    void offer(Entry entry, AliasFence.Basis basis, Reply reply, int place, @Nullable Verdict refusal) {
         ShardLog writable = writableLog();
         if (writable != null) {
-            writable.offer(entry, reply, place, judge(writable, entry, aliases, refusal));
+            writable.offer(entry, reply, place, judge(writable, entry, basis, refusal));
         } else if (refusal != Verdict.OVERLOADED) {
             // A copy, so that the bytes counted are all that stays reachable.
-            parked.addLast(new Parked(entry.copy(), aliases, reply, place, refusal));
+            parked.addLast(new Parked(entry.copy(), basis, reply, place, refusal));
             parkedBytes += entry.size();
         } else {
             reply.refuse(place, Verdict.OVERLOADED);
@@ -116,8 +116,8 @@ final class OwnedShard {
     }
 
     /** The names are checked only now, since they may have changed while the entry was parked. */
-    private @Nullable Verdict judge(ShardLog open, Entry entry, long aliases, @Nullable Verdict refusal) {
-        Verdict ofNames = refusal == Verdict.OVERLOADED ? null : fence.admit(open, entry, aliases);
+    private @Nullable Verdict judge(ShardLog open, Entry entry, AliasFence.Basis basis, @Nullable Verdict refusal) {
+        Verdict ofNames = refusal == Verdict.OVERLOADED ? null : fence.admit(open, entry, basis);
         return ofNames == null ? refusal : ofNames;
     }
 
@@ -139,7 +139,7 @@ final class OwnedShard {
                     first.entry(),
                     first.reply(),
                     first.place(),
-                    judge(log, first.entry(), first.aliases(), first.refusal()));
+                    judge(log, first.entry(), first.basis(), first.refusal()));
         }
     }
 

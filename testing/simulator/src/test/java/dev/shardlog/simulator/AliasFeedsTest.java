@@ -87,6 +87,16 @@ class AliasFeedsTest {
         feeds.forEach(feed -> feed.forEach(call -> scene.world.await(call.acks())));
         scene.world.runFor(Duration.ofSeconds(1));
         Map<String, Place> log = scene.readLog();
+        log.forEach((id, place) -> {
+            if (id.endsWith(AliasScene.ORPHANED)) {
+                assertThat(deletes)
+                        .as("whether the index of %s was deleted", id)
+                        .isTrue();
+                assertThat(place.index()).isNotIn("other", "v" + SWAPS);
+                assertThat(pipelines.stream().flatMap(List::stream).flatMap(call -> call.writes().stream()))
+                        .anyMatch(write -> id.equals(write.id() + AliasScene.ORPHANED));
+            }
+        });
         feeds.forEach(feed -> check(feed, log, deletes && !pipelines.contains(feed)));
     }
 

@@ -1,6 +1,7 @@
 package dev.shardlog.simulator;
 
 import static dev.shardlog.simulator.SimCluster.BROKERS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.Producer;
@@ -115,7 +116,13 @@ final class AliasScene {
         return app.retry(Duration.ofMillis(20), () -> true, attempt);
     }
 
-    /** By id. It fails the test if any is there twice. */
+    private static String keyOf(Write write) {
+        return write.op().isForDocument()
+                ? write.id() + (write.isOrphaned() ? ORPHANED : "")
+                : write.index() + " " + write.id() + " " + new String(write.doc(), UTF_8);
+    }
+
+    /** By id. It fails the test if any write or drop is there twice. */
     Map<String, Place> readLog() {
         cluster.awaitGreen();
         LogReader reader = Clients.readerOn(admin);
@@ -127,10 +134,7 @@ final class AliasScene {
                                 persist(() -> reader.read(shard, from, 1 << 20, Duration.ofSeconds(1), false)))
                         .records()) {
                     Place place = new Place(record.write().index(), new Ack(shard, next++, record.timestamp()));
-                    if (!record.write().op().isForDocument()) {
-                        continue;
-                    }
-                    assertThat(log.put(record.write().id() + (record.write().isOrphaned() ? ORPHANED : ""), place))
+                    assertThat(log.put(keyOf(record.write()), place))
                             .as("an earlier copy of %s at %s", record.write().id(), place)
                             .isNull();
                 }

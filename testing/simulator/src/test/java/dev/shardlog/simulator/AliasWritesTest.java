@@ -255,6 +255,11 @@ class AliasWritesTest {
                 .orElseThrow();
     }
 
+    private void assertOrphanedInOld(Write write, CompletableFuture<List<Ack>> call) {
+        Ack ack = scene.world.await(call).getFirst();
+        assertThat(scene.readLog()).containsEntry(write.id() + AliasScene.ORPHANED, new AliasScene.Place("old", ack));
+    }
+
     private boolean isHeld(Write write) {
         ClusterState state = scene.cluster.state();
         return state.shard(write.shard(6)).owner().equals(state.shard(0).owner());
@@ -283,7 +288,7 @@ class AliasWritesTest {
         assertThat(stayer.hits()).isPositive();
         stayer.lift();
 
-        assertThat(scene.world.await(earlier).getFirst().shard()).isZero();
+        assertOrphanedInOld(price, earlier);
         assertThat(indexesOf(List.of(price), scene.world.await(later))).containsOnly("new");
     }
 
@@ -299,7 +304,7 @@ class AliasWritesTest {
         scene.change(pointing("new").andThen(deleting("old")));
         held.lift();
 
-        assertThat(scene.world.await(earlier).getFirst().shard()).isZero();
+        assertOrphanedInOld(price, earlier);
         assertThat(indexesOf(List.of(price), later)).containsOnly("new");
         List<Write> next = scene.writes(SHOP, 30);
         assertThat(indexesOf(next, scene.world.await(java.append(next)))).containsOnly("new");

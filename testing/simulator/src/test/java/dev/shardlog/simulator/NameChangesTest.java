@@ -69,6 +69,13 @@ class NameChangesTest {
         world.runUntil(Duration.ofSeconds(5), "the change", () -> Names.isClearing(cluster.state(), name));
     }
 
+    private Wires.Rule holdDrops() {
+        return world.wires()
+                .hold(message -> message.request() instanceof Append append
+                        && Entry.split(append.entries(), 0, append.entries().length).stream()
+                                .anyMatch(entry -> entry.writes().getFirst().op() == Op.DROP));
+    }
+
     private Wires.Rule holdMetadataFrom(String node) {
         return world.wires()
                 .hold(message -> message.to().equals(node) && message.from().startsWith("metadata"));
@@ -77,10 +84,7 @@ class NameChangesTest {
     @ParameterizedTest
     @CsvSource({"DELETE /blue,blue,2", "DELETE /blue/_alias/shop,shop,1"})
     void aWriteThatComesBeforeTheDropsBelongsToTheNextGeneration(String change, String name, int namesEnded) {
-        Wires.Rule drops = world.wires()
-                .hold(message -> message.request() instanceof Append append
-                        && Entry.split(append.entries(), 0, append.entries().length).stream()
-                                .anyMatch(entry -> entry.writes().getFirst().op() == Op.DROP));
+        Wires.Rule drops = holdDrops();
         CompletableFuture<Http.Answer> changed = send(GATEWAY, change);
         world.runUntil(Duration.ofSeconds(5), "the drops to be sent", () -> drops.hits() > 0);
         world.await(write(name, WRITES));
@@ -112,6 +116,36 @@ class NameChangesTest {
         assertThat(world.await(removed).status()).isEqualTo(200);
         assertThat(puts).allSatisfy(put -> assertThat(world.await(put).status()).isEqualTo(201));
         assertThat(count("shop")).isEqualTo(WRITES);
+    }
+
+    @Test
+    void aWriterThatMissedADeletionBeforeAnOutageTakesWritesToOtherIndexes() {
+        holdMetadataFrom("writer-2");
+        var _ = send(GATEWAY, "DELETE /blue");
+        awaitClearing("blue");
+        world.runFor(Duration.ofMillis(20));
+        cluster.names(Role.METADATA).forEach(name -> cluster.node(name).kill());
+
+        CompletableFuture<List<Ack>> acks = write("other", WRITES);
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(acks).isCompleted();
+    }
+
+    @Test
+    void anIndexThatWritesMakeDuringADeletionIsOneForDeletesAndPatterns() {
+        Wires.Rule drops = holdDrops();
+        var _ = send(GATEWAY, "DELETE /blue");
+        awaitClearing("blue");
+        world.runFor(MOMENT);
+        http.await("PUT /blue/_doc/1", "{}");
+        http.await("PUT /blue/_doc/2?refresh=true", "{}");
+        assertThat(world.await(send(GATEWAY, "DELETE /blue/_doc/1?refresh=true"))
+                        .status())
+                .isEqualTo(200);
+        assertThat(world.await(send(GATEWAY, "GET /bl*/_count")).status()).isEqualTo(503);
+        drops.lift();
+
+        assertThat(count("bl*")).isOne();
     }
 
     @Test

@@ -1,12 +1,16 @@
 package dev.shardlog.documents.mapping;
 
+import static java.util.stream.Collectors.toCollection;
+
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Stored;
 import dev.shardlog.protocol.Aliases;
 import dev.shardlog.runtime.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +51,15 @@ public final class AliasHistory {
         long version = storedVersion(state);
         if (known == null || known.version() < version) {
             Map<String, Aliases.Alias> byName = byName(state);
-            known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName);
+            known = new Aliases(byName.isEmpty() ? version : Math.max(version, UNVERSIONED), byName, ending(state));
         }
         return known;
+    }
+
+    private static Set<String> ending(ClusterState state) {
+        return state.values(Names.CLEARING).keySet().stream()
+                .map(key -> key.substring(Names.CLEARING.length()))
+                .collect(toCollection(TreeSet::new));
     }
 
     private static Map<String, Aliases.Alias> byName(ClusterState state) {

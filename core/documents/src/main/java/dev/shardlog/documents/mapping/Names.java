@@ -77,9 +77,9 @@ public final class Names {
         return !of(state, name).targets().isEmpty();
     }
 
-    /** False while an earlier index of that name is being deleted. */
+    /** Whether its present generation has an index, which writes can make while the last one is still being deleted. */
     public static boolean isIndex(ClusterState state, String name) {
-        return !isClearing(state, name) && state.values().containsKey(Mappings.INDEXES + presentScope(state, name));
+        return state.values().containsKey(Mappings.INDEXES + presentScope(state, name));
     }
 
     public static boolean isClearing(ClusterState state, String name) {

@@ -61,7 +61,7 @@ final class IndexMapping {
         try {
             return call("GET", path, "");
         } catch (Failure refused) {
-            if (refused.kind() != Failure.Kind.FORBIDDEN) {
+            if (refused.kind() != Failure.Kind.DENIED) {
                 throw refused;
             }
             return call("GET", "/_log/mappings" + path, "");
