@@ -14,6 +14,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -246,5 +247,23 @@ class NameChangesTest {
         world.runFor(Duration.ofSeconds(2));
 
         assertThat(world.await(send(GATEWAY, "GET /blue")).status()).isEqualTo(404);
+    }
+
+    /** Release 0.2.0 logged the same claim for a request through an alias as for one to its index. */
+    @Test
+    @KnownBug(id = "wrong-15", failsWith = "idempotency_conflict_exception")
+    void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias() {
+        Http.Answer first = keyed("POST /blue/_doc", "{}");
+        Http.Answer again = keyed("POST /shop/_doc", "{}");
+
+        assertThat(again.json()).isEqualTo(first.json());
+        assertThat(keyed("POST /shop/_doc", "{\"other\":1}").status()).isEqualTo(409);
+        assertThat(count("blue")).isOne();
+    }
+
+    private Http.Answer keyed(String route, String body) {
+        CompletableFuture<Http.Answer> answer = new CompletableFuture<>();
+        http.sendTo(GATEWAY, route, body, "order-17", answer::complete);
+        return world.await(answer);
     }
 }
