@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The futures that callers hold. A loop that has stopped runs nothing more, so they are failed from here. Any thread may call. */
+@SuppressWarnings("UndefinedEquals") // A future equals only itself, which is what is meant.
 final class OpenCalls {
     private final Set<CompletableFuture<?>> open = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Failure end;
