@@ -29,11 +29,14 @@ with no leader, so nothing can overtake it: it is refused once it may have waite
 One subject for all indexes would have refused a slow deletion whenever any tenant made an index. Request ids in the table of sessions would tell a client whether its own
 copy had landed, but each consumer's commit would open a session; a copy that would change nothing succeeds instead.
 
+**A second tester** found two things. A flood of refused `PUT /logs` overtook every mapping and swap, and an overtaken mapping was tried again for 10 s: an idle order now overtakes only orders that could overtake it,
+and mappings and swaps yield only to the indexes that they name. And a write that a node had read before its pause was sent on after it: every sending now asks first whether a stall has outlasted its caller.
+
 **Tests.** `LateRequestsTest`, `AbandonedRequestsTest`, `HttpApiTest.everyOrderStatesAVersion`. The simulator's clients now close a connection when they give up.
 The random simulator has no check of its own for late orders.
 
 **Cost,** none of it measured. An order waits 2 ms, and through `HttpApi` takes one more request. A refused or idle order, such as a consumer's commit that moves nothing,
-costs a commit. An order with no version gets 503 if it meets another about the same thing after 2 s, or in the half second after a stall that long. A client that closes
+costs a commit. An order with no version gets 503 if it meets another about the same thing after 2 s, or in the half second after a stall that long. Hundreds of idle orders a second about one thing can hold up an order about that same thing, if it states a version. A client that closes
 its half of the connection must state a version. Nodes send a new command; stored data is unchanged.
 
 ## What is left
@@ -44,4 +47,4 @@ send no date and no id, and TCP's timestamps end at a proxy and have no common o
 whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
 A stall under 2 s with an open connection counts as prompt too. The way out is the header.
 
-A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. An idempotency key or `if_seq_no` prevents that.
+A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.

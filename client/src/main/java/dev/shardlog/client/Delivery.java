@@ -351,6 +351,11 @@ final class Delivery {
         }
 
         @Override
+        public boolean maySend() {
+            return request.maySend().getAsBoolean();
+        }
+
+        @Override
         public void stale() {
             if (unlogged > 0 && isOutdated()) {
                 flow.fail(outdated());

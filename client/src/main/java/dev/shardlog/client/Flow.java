@@ -22,6 +22,11 @@ final class Flow {
         /** A writer has later aliases than {@link Flow#aliases}. By now the router has them too, if it could get them. */
         void stale();
 
+        /** While this is false, the lanes hold what they have. */
+        default boolean maySend() {
+            return true;
+        }
+
         /** Called after the lanes have failed their writes. */
         void failed(Failure cause);
     }

@@ -4,14 +4,26 @@ import dev.shardlog.protocol.ProducerId;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.protocol.WriteRules;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One request of a producer that numbers its own, and sends one at a time.
  *
  * @param writes they have passed {@link WriteRules}, and may name aliases
  * @param deadlineNs when its sender stops waiting, by the loop's clock
+ * @param maySend asked on the loop before each sending of an entry, which waits while it is false
  */
-public record Numbered(ProducerId producer, long sequence, List<Write> writes, long deadlineNs, Sender sender) {
+public record Numbered(
+        ProducerId producer,
+        long sequence,
+        List<Write> writes,
+        long deadlineNs,
+        Sender sender,
+        BooleanSupplier maySend) {
+    public Numbered(ProducerId producer, long sequence, List<Write> writes, long deadlineNs, Sender sender) {
+        this(producer, sequence, writes, deadlineNs, sender, () -> true);
+    }
+
     /** Who gave it its number. */
     public enum Sender {
         /** One that may have sent it before, and hears at once of a shard that is overloaded. */

@@ -85,6 +85,9 @@ final class ShardQueue {
     /** The next entry that may be sent now, with its header filled in. */
     @Nullable
     Attempt next() {
+        if (pause == null && hasMore() && !flow.listener.maySend()) {
+            pause = loop.schedule(flow.options.backoff(), this::resume);
+        }
         PendingEntry next = pause != null ? null : audits.isEmpty() ? takeUnsent() : audits.removeFirst();
         if (next == null) {
             return null;

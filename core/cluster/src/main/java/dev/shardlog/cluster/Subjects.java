@@ -16,6 +16,11 @@ public record Subjects(List<String> overtakes, List<String> yieldsTo) {
         return new Subjects(List.of(subject), List.of(subject));
     }
 
+    /** For an order that changes nothing. It overtakes its own copies, and others only if they could overtake it. */
+    public Subjects idle() {
+        return new Subjects(overtakes.stream().filter(yieldsTo::contains).toList(), yieldsTo);
+    }
+
     /** Names of one kind share a fixed number of subjects, which at worst costs a resend. */
     public static String named(String kind, String name) {
         return kind + Math.floorMod(name.hashCode(), PER_KIND);

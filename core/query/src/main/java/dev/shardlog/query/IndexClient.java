@@ -2,6 +2,7 @@ package dev.shardlog.query;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -28,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -208,8 +210,9 @@ public final class IndexClient {
                     return access.read(state -> state)
                             .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), fields.keySet()))
                             .thenCompose(applied -> access.persist(
-                                    () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields))));
+                                    () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields)).handle((state, error) -> unlessOvertaken(error))));
                 })
+                .thenCompose(Function.identity())
                 .thenApply(state -> JsonReply.of(200, acknowledgement()));
     }
 
@@ -217,6 +220,14 @@ public final class IndexClient {
     private CompletableFuture<Done> awaitFields(ClusterState state, String index, Set<String> paths) {
         Mapping mapping = access.mappings.find(state, Names.presentScope(state, index));
         return mapping != null && mapping.fields().keySet().containsAll(paths) ? Done.now() : earlier.await(index);
+    }
+
+    /** Throws any other error, to be tried again. An order that is overtaken stays so. */
+    private static CompletableFuture<Done> unlessOvertaken(@Nullable Throwable error) {
+        if (error != null && !Failure.of(error).label().equals(Failure.OVERTAKEN)) {
+            throw Failure.of(error);
+        }
+        return error == null ? Done.now() : failedFuture(error);
     }
 
     private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {

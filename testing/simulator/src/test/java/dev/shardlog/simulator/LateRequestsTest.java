@@ -9,7 +9,9 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MetadataProtocol.CommitCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.host.HttpServer;
+import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries;
+import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Futures;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
@@ -200,12 +202,8 @@ final class LateRequestsTest {
         stories().forEach((route, story) -> {
             story.before().run();
             world.runFor(Duration.ofSeconds(1));
-            HttpHeaders headers = new DefaultHttpHeaders();
-            if (delay == Delay.STATED) {
-                headers.set(
-                        MetadataVersion.HEADER,
-                        ask("GET /_cluster/version").json().get("version").asString());
-            } else if (delay == Delay.PAUSED) {
+            HttpHeaders headers = delay == Delay.STATED ? asOfNow() : new DefaultHttpHeaders();
+            if (delay == Delay.PAUSED) {
                 pause();
             }
             ask(story.request());
@@ -338,5 +336,55 @@ final class LateRequestsTest {
         doing("PUT /blue", "PUT /green", "PUT /blue,green/_alias/shop").run();
         return "POST /shop/_append {'producer':'%s','sequence':1,'writes':[{'op':'upsert','id':'1','doc':{}}]}"
                 .formatted(ask("POST /_log/producers").json().get("producer").asString());
+    }
+
+    @Test
+    void aWriteThatWasUnderWayWhenItsNodeWasPausedUndoesNoLaterOne() {
+        Wires.Rule lost =
+                world.wires().drop(message -> message.from().equals(SLOW) && message.request() instanceof Append);
+        CompletableFuture<Answer> first = send(SLOW, "PUT /rows/_doc/1 {'stock':1}", new DefaultHttpHeaders(), true);
+        world.runUntil(Duration.ofSeconds(1), "the write to be sent", () -> lost.hits() > 0);
+        pause();
+        lost.lift();
+        doing("PUT /rows/_doc/1 {'stock':1}", "PUT /rows/_doc/1 {'stock':2}").run();
+        cluster.node(SLOW).resume();
+        world.await(first);
+        assertThat(ask("GET /rows/_doc/1").json().at("/_source/stock").intValue())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void idleOrdersAndThoseAboutOtherIndexesOvertakeNoMappingSwapOrCommit() {
+        String register = "PUT /_log/consumers/store";
+        doing("PUT /logs", "PUT /blue", "PUT /rows/_doc/1 {}", register).run();
+        for (String order : List.of(
+                "PUT /logs/_mapping {'properties':{'a':{'type':'long'}}}",
+                ALIAS.formatted("add"),
+                "POST /_log/consumers/store/_commit {'positions':{'%s':1}}"
+                        .formatted(Write.upsert("rows", "1", "{}").shard(2)))) {
+            HttpHeaders headers = asOfNow();
+            assertThat(ask("PUT /logs").status()).isEqualTo(400);
+            doing("PUT /green", "DELETE /green", register).run();
+            assertThat(world.await(send(SLOW, order, headers, false)).status())
+                    .as(order)
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aMappingThatIsOvertakenIsRefusedAtOnce() {
+        HttpHeaders headers = asOfNow();
+        doing("PUT /blue").run();
+        CompletableFuture<Answer> late =
+                send(SLOW, "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}", headers, false);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(late).isCompletedWithValueMatching(answer -> answer.status() == 503);
+    }
+
+    private HttpHeaders asOfNow() {
+        return new DefaultHttpHeaders()
+                .set(
+                        MetadataVersion.HEADER,
+                        ask("GET /_cluster/version").json().get("version").asString());
     }
 }

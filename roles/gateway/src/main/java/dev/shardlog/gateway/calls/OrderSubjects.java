@@ -2,16 +2,22 @@ package dev.shardlog.gateway.calls;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.cluster.Subjects;
 import dev.shardlog.gateway.http.ApiCall;
 import java.util.List;
 import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 
 /** What each kind of request is about. It is read from the request alone, so that one which is refused has it too. */
 public final class OrderSubjects {
     private static final String SWITCH = "switch";
     private static final String ALIASES = "aliases";
-    private static final String ANY_NAME = "names";
+    private static final String ALIASES_CHANGED = "aliases-changed";
+    private static final String INDEX = "index";
+    private static final String INDEX_CHANGED = "index-changed";
+    private static final String REGISTRATION = "registration";
 
     private OrderSubjects() {}
 
@@ -41,46 +47,68 @@ public final class OrderSubjects {
     }
 
     public static Subjects consumer(ApiCall call) {
-        return Subjects.of(consumerOf(call));
+        String consumer = Subjects.named("consumer", call.variable("name"));
+        return new Subjects(List.of(consumer, registrationOf(call)), List.of(consumer));
     }
 
     /** It belongs to one registration. Of other commits it overtakes only its own copies, so workers can share a consumer. */
     public static Subjects commit(ApiCall call) {
         return yielding(
-                Subjects.named("commit", call.variable("name") + new String(call.body(), UTF_8)), consumerOf(call));
+                Subjects.named("commit", call.variable("name") + new String(call.body(), UTF_8)), registrationOf(call));
     }
 
     public static Subjects indexes(ApiCall call) {
-        List<String> indexes = Stream.of(call.indexes().split(",", -1))
-                .map(index -> Subjects.named("index", index))
-                .distinct()
-                .toList();
-        return new Subjects(with(indexes, ANY_NAME), with(indexes, ALIASES));
+        return new Subjects(
+                concat(named(INDEX, inPath(call)), named(INDEX_CHANGED, inPath(call))), named(INDEX, inPath(call)));
     }
 
-    /** Its patterns may match any index, and it can delete one. */
+    /** It is about every alias, and about the indexes that it names, since it can delete one. */
     public static Subjects aliases(ApiCall call) {
-        return new Subjects(List.of(ALIASES, ANY_NAME), List.of(ANY_NAME));
+        List<String> own = concat(List.of(ALIASES), named(INDEX, concat(inPath(call), inBody(call))));
+        return new Subjects(concat(own, List.of(ALIASES_CHANGED)), own);
     }
 
-    /** Its name may be an alias, of any index. */
+    /** Its name may be an alias. */
     public static Subjects mapping(ApiCall call) {
-        return yielding(Subjects.named("mapping", call.indexes()), ANY_NAME);
+        List<String> own = named("mapping", inPath(call));
+        return new Subjects(own, concat(concat(own, named(INDEX_CHANGED, inPath(call))), List.of(ALIASES_CHANGED)));
+    }
+
+    private static List<String> inPath(ApiCall call) {
+        return List.of(call.indexes().split(",", -1));
+    }
+
+    /** None if it is malformed, which its endpoint says. */
+    private static List<String> inBody(ApiCall call) {
+        try {
+            JsonNode body = ApiJson.MAPPER.readTree(call.body());
+            return Stream.of("index", "indices")
+                    .flatMap(field -> body.findValues(field).stream())
+                    .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+                    .flatMap(name -> Stream.of(name.asString("").split(",", -1)))
+                    .toList();
+        } catch (JacksonException malformed) {
+            return List.of();
+        }
+    }
+
+    private static List<String> named(String kind, List<String> names) {
+        return names.stream().map(name -> Subjects.named(kind, name)).distinct().toList();
     }
 
     private static String backendOf(ApiCall call) {
         return Subjects.named("backend", call.variable("backend"));
     }
 
-    private static String consumerOf(ApiCall call) {
-        return Subjects.named("consumer", call.variable("name"));
+    private static String registrationOf(ApiCall call) {
+        return Subjects.named(REGISTRATION, call.variable("name"));
     }
 
     private static Subjects yielding(String own, String other) {
         return new Subjects(List.of(own), List.of(own, other));
     }
 
-    private static List<String> with(List<String> some, String more) {
-        return Stream.concat(some.stream(), Stream.of(more)).toList();
+    private static List<String> concat(List<String> some, List<String> more) {
+        return Stream.concat(some.stream(), more.stream()).toList();
     }
 }

@@ -183,7 +183,13 @@ public final class ActionEndpoints {
                                 .map(action -> allowed(action, call.caller()))
                                 .map(action -> new Item(action, key != null))
                                 .toList())
-                .thenApply(items -> new ActionWriter.Request(items, key, deadlineNs, answerByNs, call.body().length))
+                .thenApply(items -> new ActionWriter.Request(
+                        items,
+                        key,
+                        deadlineNs,
+                        answerByNs,
+                        call.body().length,
+                        call.arrival().maySend()))
                 .thenCompose(request -> writer.write(request)
                         .thenCompose(acks -> refresh.equals("false")
                                 ? completedFuture(true)

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -48,8 +49,15 @@ final class ActionWriter {
      * @param deadlineNs until when the writes are held for shards that cannot take them yet
      * @param answerByNs until when a replica may tell what they did
      * @param bytes about how large they are
+     * @param maySend as {@link Numbered#maySend}
      */
-    record Request(List<Item> items, @Nullable IdempotencyKey key, long deadlineNs, long answerByNs, long bytes) {}
+    record Request(
+            List<Item> items,
+            @Nullable IdempotencyKey key,
+            long deadlineNs,
+            long answerByNs,
+            long bytes,
+            BooleanSupplier maySend) {}
 
     private final Loop loop;
     private final ClusterCalls cluster;
@@ -205,8 +213,13 @@ final class ActionWriter {
         Numbered.Sender sender = request.key() == null ? Numbered.Sender.THIS_NODE : Numbered.Sender.ANY_NODE;
         return offload.run(
                         request.bytes(),
-                        () -> cluster.append(
-                                new Numbered(producer, sequence, toWrites(items, seed), deadlineOf(request), sender)))
+                        () -> cluster.append(new Numbered(
+                                producer,
+                                sequence,
+                                toWrites(items, seed),
+                                deadlineOf(request),
+                                sender,
+                                request.maySend())))
                 .thenCompose(Function.identity())
                 .thenApply(appended -> {
                     Failure failure = appended.failure();

@@ -15,8 +15,15 @@ import java.util.function.BooleanSupplier;
  * @param estimateNs when it reached the node, for its deadline
  * @param earliestNs the start of the stall that it may have lain through; otherwise when it was read
  * @param version of the metadata that the node had then
+ * @param maySend whether its writes may go to a shard now: not while a stall may have outlasted its caller
  */
-public record Arrival(long estimateNs, long earliestNs, long version, boolean followsStall, BooleanSupplier hungUp) {
+public record Arrival(
+        long estimateNs,
+        long earliestNs,
+        long version,
+        boolean followsStall,
+        BooleanSupplier hungUp,
+        BooleanSupplier maySend) {
     /** Far below any stock client's timeout. */
     static final Duration PROMPT = Duration.ofSeconds(2);
 

@@ -23,6 +23,9 @@ public final class Arrivals {
     /** A shorter gap between two looks at the clock is no stall. */
     private static final Duration LEAST_STALL = Duration.ofMillis(100);
 
+    /** After one this long, writes wait until the loop has read its sockets. A busy loop has shorter ones all the time. */
+    private static final Duration LONG_STALL = Duration.ofMillis(500);
+
     private final Loop loop;
     private final Metadata metadata;
 
@@ -38,6 +41,11 @@ public final class Arrivals {
 
     /** They are forgotten only as the loop runs, so that one stall does not hide the one before. */
     private final Deque<Stall> stalls = new ArrayDeque<>();
+
+    private long longStalls;
+
+    /** How many of those the loop has read its sockets after. */
+    private long stallsReadAfter;
 
     private long lookedNs;
     private long version;
@@ -65,6 +73,10 @@ public final class Arrivals {
         if (nowNs - lookedNs >= LEAST_STALL.toNanos()) {
             stalls.addLast(new Stall(nowNs - lookedNs, version, loop.awakeNs()));
         }
+        if (nowNs - lookedNs >= LONG_STALL.toNanos()) {
+            longStalls++;
+            loop.after(Arrival.afterNextRead(loop), () -> stallsReadAfter++);
+        }
         while (!stalls.isEmpty() && loop.hasBeenAwake(stalls.getFirst().endedAwakeNs(), MEMORY)) {
             stalls.removeFirst();
         }
@@ -76,12 +88,17 @@ public final class Arrivals {
     public Arrival of(BooleanSupplier hungUp) {
         look();
         long longestNs = stalls.stream().mapToLong(Stall::lengthNs).max().orElse(0);
+        long stallsBefore = longStalls;
         return new Arrival(
                 estimateNs(),
                 lookedNs - longestNs,
                 stalls.isEmpty() ? version : stalls.getFirst().version(),
                 !stalls.isEmpty(),
-                hungUp);
+                hungUp,
+                () -> {
+                    look();
+                    return longStalls == stallsBefore || (stallsReadAfter == longStalls && !hungUp.getAsBoolean());
+                });
     }
 
     /** Now, less the time that the loop has lately lost. */

@@ -136,7 +136,7 @@ public final class Order {
     }
 
     private CompletableFuture<ClusterState> fence(long version) {
-        return metadata.commit(new Command.Ordered(version, subjects, Command.Put.NOTHING));
+        return metadata.commit(new Command.Ordered(version, subjects.idle(), Command.Put.NOTHING));
     }
 
     private static boolean isOvertaken(Throwable error) {
