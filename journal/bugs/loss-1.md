@@ -32,7 +32,7 @@ copy had landed, but each consumer's commit would open a session; a copy that wo
 **A second tester** found two things. A flood of refused `PUT /logs` overtook every mapping and swap, and an overtaken mapping was tried again for 10 s: an idle order now overtakes only orders that could overtake it,
 and mappings and swaps yield only to the indexes that they name. And a write that a node had read before its pause was sent on after it: every sending now asks first whether a stall has outlasted its caller.
 
-**Tests.** `LateRequestsTest`, `AbandonedRequestsTest`, `HttpApiTest.everyOrderStatesAVersion`. The simulator's clients now close a connection when they give up.
+**Tests.** `LateRequestsTest`, `AbandonedRequestsTest`, `HttpApiTest.everyOrderStatesAVersion`.
 The random simulator has no check of its own for late orders.
 
 **Cost,** none of it measured. An order waits 2 ms, and through `HttpApi` takes one more request. A refused or idle order, such as a consumer's commit that moves nothing,
@@ -46,5 +46,6 @@ a client that has just sent a second `DELETE /products` on purpose. It must carr
 send no date and no id, and TCP's timestamps end at a proxy and have no common origin. Watching for the connection's end was the attempt, and it covers a caller
 whose close arrives before the commit. It misses a proxy that keeps the connection, and a close that is delayed more than the request.
 A stall under 2 s with an open connection counts as prompt too. The way out is the header.
+This part stays open, with a test in `LateRequestsTest` that is expected to fail. It also covers a `declare-lost` for members with no leader, which no version can order.
 
 A document write without a key that the network delivers late, to a node that has not stalled, is a new write, as its retry is. So is one whose node is paused between that last question and the socket. An idempotency key or `if_seq_no` prevents that.

@@ -65,12 +65,13 @@ final class Plans {
                         .isPresent();
     }
 
-    /** The plan, if any, of an earlier order of just these shards to this target, from which no other has taken one. */
+    /** The plan, if any, of an earlier order of just these shards to this target, of which no other has sent one elsewhere. */
     static Stream<Plan> keeping(ClusterState state, String to, List<Integer> numbers) {
         return state.plans().stream()
                 .filter(plan -> plan.moves(numbers, to)
                         && numbers.stream()
-                                .allMatch(number -> state.shard(number).order() == plan.order()));
+                                .allMatch(
+                                        number -> state.shard(number).desired().equals(to)));
     }
 
     private static String originOf(Shard shard, Map<Long, Plan> repeated) {

@@ -116,4 +116,12 @@ class PlansTest {
         steer(2, Turn.ROLL_BACK);
         assertThat(targets()).isEqualTo("aaaa");
     }
+
+    @Test
+    void anOrderIsStillUnderWayAfterAnotherHasHurriedOneOfItsShards() {
+        order("b", ONE_BY_ONE, 0, 1, 2, 3);
+        order("b", Pacing.AT_ONCE, 3);
+        assertThat(new OrderCommand.Switch(2, "b", List.of(0, 1, 2, 3), ONE_BY_ONE).underWay(state))
+                .isEqualTo(state.plan(1));
+    }
 }

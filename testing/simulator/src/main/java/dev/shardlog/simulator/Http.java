@@ -19,7 +19,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A process that calls the HTTP API, each time on any node. As over TCP, a request arrives at most once, and a paused
- * node reads it later, whether or not its caller still waits. One that has given up closes its connection.
+ * node reads it later, whether or not its caller still waits.  Its connection stays open, which is the harder case.
  */
 final class Http {
     /** The status when no answer came. */
@@ -98,7 +98,7 @@ final class Http {
                         name,
                         cluster.world().nowNs() / 1_000_000);
         CompletableFuture<HttpServer.Reply> reply = new CompletableFuture<>();
-        HttpServer.Call call = new HttpServer.Call(words[0], words[1], headers, body.getBytes(UTF_8), reply::isDone);
+        HttpServer.Call call = new HttpServer.Call(words[0], words[1], headers, body.getBytes(UTF_8));
         server.execute(() -> server.when(gateway.answer(call), reply::complete, server::fail));
         HttpServer.Reply silence =
                 new HttpServer.Reply(server.alive() ? TIMED_OUT : 502, Map.of(), "{}".getBytes(UTF_8));

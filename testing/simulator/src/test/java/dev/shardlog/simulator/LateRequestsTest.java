@@ -13,6 +13,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.LastEntries;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Futures;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -354,12 +355,15 @@ final class LateRequestsTest {
     }
 
     @Test
-    void idleOrdersAndThoseAboutOtherIndexesOvertakeNoMappingSwapOrCommit() {
+    void idleOrdersAndThoseAboutOtherIndexesOvertakeNothing() {
         String register = "PUT /_log/consumers/store";
         doing("PUT /logs", "PUT /blue", "PUT /rows/_doc/1 {}", register).run();
         for (String order : List.of(
                 "PUT /logs/_mapping {'properties':{'a':{'type':'long'}}}",
                 ALIAS.formatted("add"),
+                "PUT /_tokens/feed {'rights':['read']}",
+                "PUT /_log/consumers/other",
+                "PUT /_log/backends/objects/_fallback {'excluded':true}",
                 "POST /_log/consumers/store/_commit {'positions':{'%s':1}}"
                         .formatted(Write.upsert("rows", "1", "{}").shard(2)))) {
             HttpHeaders headers = asOfNow();
@@ -379,6 +383,17 @@ final class LateRequestsTest {
                 send(SLOW, "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}", headers, false);
         world.runFor(Duration.ofSeconds(1));
         assertThat(late).isCompletedWithValueMatching(answer -> answer.status() == 503);
+    }
+
+    /** The node cannot tell this copy from a second deletion that is meant. */
+    @Test
+    @KnownBug(id = "loss-1", failsWith = "the index that was made since")
+    void aCopyWithNoVersionThatTheNetworkDeliversLateOnAnOpenConnectionChangesNothing() {
+        doing("PUT /blue", "DELETE /blue", "PUT /blue").run();
+        world.await(send(SLOW, "DELETE /blue"));
+        assertThat(ask("GET /blue").status())
+                .as("the index that was made since")
+                .isEqualTo(200);
     }
 
     private HttpHeaders asOfNow() {
