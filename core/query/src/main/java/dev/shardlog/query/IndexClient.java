@@ -209,8 +209,10 @@ public final class IndexClient {
                     Map<String, Field> fields = parseFields(Json.object().set("mappings", Json.read(request)));
                     return access.read(state -> state)
                             .thenCompose(state -> awaitFields(state, Names.onlyIndex(state, name), fields.keySet()))
-                            .thenCompose(applied -> access.persist(
-                                    () -> access.metadata.sync().thenCompose(state -> extend(state, name, fields)).handle((state, error) -> unlessOvertaken(error))));
+                            .thenCompose(applied -> access.persist(() -> access.metadata
+                                    .sync()
+                                    .thenCompose(state -> extend(state, name, fields))
+                                    .handle((state, error) -> unlessOvertaken(error))));
                 })
                 .thenCompose(Function.identity())
                 .thenApply(state -> JsonReply.of(200, acknowledgement()));
