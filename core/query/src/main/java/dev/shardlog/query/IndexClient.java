@@ -2,7 +2,6 @@ package dev.shardlog.query;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -24,12 +23,12 @@ import dev.shardlog.runtime.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -212,10 +211,14 @@ public final class IndexClient {
                             .thenCompose(applied -> access.persist(() -> access.metadata
                                     .sync()
                                     .thenCompose(state -> extend(state, name, fields))
-                                    .handle((state, error) -> unlessOvertaken(error))));
+                                    .handle((state, error) -> onlyOvertaken(error))));
                 })
-                .thenCompose(Function.identity())
-                .thenApply(state -> JsonReply.of(200, acknowledgement()));
+                .thenApply(overtaken -> {
+                    if (overtaken.isPresent()) {
+                        throw overtaken.get();
+                    }
+                    return JsonReply.of(200, acknowledgement());
+                });
     }
 
     /** An acknowledged write may be about to make the index, or one of these fields. */
@@ -225,11 +228,11 @@ public final class IndexClient {
     }
 
     /** Throws any other error, to be tried again. An order that is overtaken stays so. */
-    private static CompletableFuture<Done> unlessOvertaken(@Nullable Throwable error) {
+    private static Optional<Failure> onlyOvertaken(@Nullable Throwable error) {
         if (error != null && !Failure.of(error).label().equals(Failure.OVERTAKEN)) {
             throw Failure.of(error);
         }
-        return error == null ? Done.now() : failedFuture(error);
+        return Optional.ofNullable(error).map(Failure::of);
     }
 
     private CompletableFuture<ClusterState> extend(ClusterState state, String name, Map<String, Field> fields) {
