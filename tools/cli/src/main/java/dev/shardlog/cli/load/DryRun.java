@@ -31,7 +31,7 @@ record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>,
                         row,
                         refused instanceof JacksonException malformed
                                 ? malformed.getOriginalMessage()
-                                : refused.getMessage()));
+                                : Failure.of(refused).getMessage()));
                 continue;
             }
             String id = new String(ApiJson.encode(write.id()), UTF_8);
