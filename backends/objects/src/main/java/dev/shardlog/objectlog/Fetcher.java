@@ -147,43 +147,8 @@ final class Fetcher {
     /** The sound blocks of one copy of a run, from the one that covers an offset. There are none if that one is not. */
     CompletableFuture<List<Block>> fetchSound(SegmentId segment, Extent copy, long offset) {
         return store.get(copy.object().key, copy.at(), copy.bytes())
-                .thenApply(range -> range.map(bytes -> startingAt(offset, soundBlocks(segment, copy, bytes)))
+                .thenApply(range -> range.map(bytes -> startingAt(offset, RunSalvage.soundBlocks(segment, copy, bytes)))
                         .orElse(List.of()));
-    }
-
-    /**
-     * It steps over a damaged block by the size in its header. If that is what is damaged, the step may end inside the
-     * block, where a record could pose as one. So what follows damage counts only if it fits the rest of the run.
-     */
-    private static List<Block> soundBlocks(SegmentId segment, Extent copy, byte[] run) {
-        List<Block> blocks = new ArrayList<>();
-        int beforeDamage = 0;
-        boolean damaged = false;
-        boolean steppedOver = false;
-        long next = copy.offset();
-        int at = 0;
-        while (run.length - at >= Block.HEADER_BYTES) {
-            int size = Block.claimedSize(run, at, run.length - at);
-            if (size == 0) {
-                break;
-            }
-            Block block = Block.parse(run, at, run.length);
-            if (block == null) {
-                damaged = true;
-                steppedOver = true;
-            } else if (block.segment().equals(segment)
-                    && (steppedOver ? block.offset() > next : block.offset() == next)) {
-                blocks.add(block);
-                next = block.nextOffset();
-                steppedOver = false;
-                beforeDamage += damaged ? 0 : 1;
-            } else {
-                break;
-            }
-            at += size;
-        }
-        boolean fits = at == copy.bytes() && (steppedOver ? next < copy.next() : next == copy.next());
-        return fits ? blocks : blocks.subList(0, beforeDamage);
     }
 
     /** The consecutive blocks from the one that covers an offset. */

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that are damaged, unreadable or lost. Shards 0 and 2 are on {@code log-0}. */
 class DamageTest {
+    private static final int SIZE_BYTE = 6;
+    private static final int SPAN_BYTE = 32;
+    private static final int PAYLOAD_BYTE = 50;
+
     private final Scene scene = new Scene(2, Tunings.SMALL);
     private final SimBucket bucket = scene.bucket;
     private final TestAppender appender = scene.open(0);
@@ -106,23 +111,37 @@ class DamageTest {
         scene.assertHolds(appender, 1);
     }
 
-    @Test
-    @KnownBug(id = "wrong-14", failsWith = "a block that nobody sent")
-    void aRecordThatFitsTheRestOfItsRunIsNoBlockEither() {
+    /** Stores a block of three offsets that ends in one that poses as its last, flips a bit of each of these bytes, and reads there. */
+    private void assertNoPosingAfterDamageTo(int... bytes) {
         int posingBytes = 256; // One bit of the size.
-        Block posing = Block.of(appender.segment(), 1, 1, new byte[posingBytes - Block.HEADER_BYTES]);
+        Block posing = Block.of(appender.segment(), 2, 1, new byte[posingBytes - Block.HEADER_BYTES]);
         ByteBuffer record = ByteBuffer.allocate(100 + posingBytes).position(100);
         posing.copyTo(record);
-        appender.append(2, record.array());
+        appender.append(3, record.array());
         scene.until("confirmation", appender::allDurable);
         scene.pass(100);
         scene.services.restart("log-0");
-        scene.shared().forEach(key -> bucket.damage(key, Table.bytesFor(1) + 6));
+        for (int at : bytes) {
+            scene.shared().forEach(key -> bucket.damage(key, Table.bytesFor(1) + at));
+        }
         scene.pass(100);
 
-        List<Block> read =
-                scene.world.await(scene.loglet(appender).read(1, 2, 1 << 20).exceptionally(damaged -> List.of()));
-        assertThat(read).as("a block that nobody sent").noneMatch(block -> block.offset() == posing.offset());
+        assertThat(scene.world.await(scene.loglet(appender).read(2, 3, 1 << 20).exceptionally(damaged -> List.of())))
+                .as("a block that nobody sent")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, SPAN_BYTE, PAYLOAD_BYTE})
+    void aRecordThatFitsTheRestOfItsRunIsNoBlockEither(int alsoDamaged) {
+        assertNoPosingAfterDamageTo(
+                IntStream.of(SIZE_BYTE, alsoDamaged).filter(at -> at >= 0).toArray());
+    }
+
+    @Test
+    @KnownBug(id = "wrong-14", failsWith = "a block that nobody sent")
+    void norIsItAfterThreeFlipsThatAgree() {
+        assertNoPosingAfterDamageTo(SIZE_BYTE, SPAN_BYTE, PAYLOAD_BYTE);
     }
 
     @Test
