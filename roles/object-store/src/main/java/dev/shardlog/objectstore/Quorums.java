@@ -12,6 +12,7 @@ import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Request;
 import java.time.Duration;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +52,14 @@ final class Quorums {
 
     private static final int ATTEMPTS = 3;
     private static final Duration LONGEST_QUEUE = Duration.ofSeconds(5);
+    private static final int SMALL_READ_BYTES = 256 << 10;
+    private static final int READING_BYTES = 32 << 20;
 
     private final Loop loop;
     private final StorePeers peers;
     private final Predicate<String> isHere;
     private final Map<String, Put> putting = new HashMap<>();
+    private final MemoryQueue reading;
     private final long[] tokens;
     private long lastVersion;
     private CompletableFuture<Done> bulkTurn = Done.now();
@@ -64,6 +69,7 @@ final class Quorums {
         this.isHere = isHere;
         this.loop = loop;
         this.peers = peers;
+        this.reading = new MemoryQueue(loop, READING_BYTES);
         this.tokens = new long[peers.count()];
     }
 
@@ -101,7 +107,7 @@ final class Quorums {
         if (earlier != null && earlier.wrote(held)) {
             return completedFuture(Arrays.equals(earlier.contents(), contents));
         }
-        return peers.fetch(held, 0, held.size())
+        return inTurn(held.size(), () -> peers.fetch(held, 0, held.size()))
                 .handle((fetched, error) ->
                         error == null && fetched.newer() == null && Arrays.equals(fetched.bytes(), contents));
     }
@@ -150,15 +156,27 @@ final class Quorums {
             }
             KeyVersion entry = found.get();
             Range range = choose.apply(entry.size());
-            return peers.fetch(entry, range.offset(), range.length()).thenCompose(fetched -> {
-                if (fetched.newer() == null) {
-                    return completedFuture(Optional.of(new Part(entry, range.offset(), fetched.bytes())));
-                }
-                return attempts > 1
-                        ? get(key, choose, attempts - 1)
-                        : failedFuture(Failure.retryable("'" + key + "' keeps changing"));
-            });
+            return inTurn(range.length(), () -> peers.fetch(entry, range.offset(), range.length()))
+                    .thenCompose(fetched -> {
+                        if (fetched.newer() == null) {
+                            return completedFuture(Optional.of(new Part(entry, range.offset(), fetched.bytes())));
+                        }
+                        return attempts > 1
+                                ? get(key, choose, attempts - 1)
+                                : failedFuture(Failure.retryable("'" + key + "' keeps changing"));
+                    });
         });
+    }
+
+    /** Large reads share a budget. Small ones, as those of a takeover are, do not wait behind them. */
+    private <T> CompletableFuture<T> inTurn(int bytes, Supplier<CompletableFuture<T>> read) {
+        long queuedNs = loop.nowNs();
+        return reading.take(bytes - SMALL_READ_BYTES)
+                .thenCompose(grant -> (loop.hasElapsed(queuedNs, LONGEST_QUEUE)
+                                ? CompletableFuture.<T>failedFuture(
+                                        new Failure(Failure.Kind.OVERLOADED, "too many large reads are waiting"))
+                                : read.get())
+                        .whenComplete((value, error) -> grant.release()));
     }
 
     private CompletableFuture<Optional<KeyVersion>> find(String key) {

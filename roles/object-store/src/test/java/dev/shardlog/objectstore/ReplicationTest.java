@@ -4,6 +4,7 @@ import static dev.shardlog.objectstore.BucketContract.failureOf;
 import static dev.shardlog.objectstore.SimStore.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.bucket.Holders;
 import dev.shardlog.objectstore.StoreMessages.StoreWrite;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Failure;
@@ -69,6 +70,32 @@ class ReplicationTest {
         }
         world.runFor(Duration.ofMinutes(5));
         assertThat(store.nodes[0].local().size()).as("the keys in memory").isLessThan(deleted / 2);
+    }
+
+    @Test
+    void largeReadsTakeTurnsAndASmallOneWaitsForNone() {
+        SimStore wide = new SimStore(1, 4);
+        int asked = IntStream.range(0, 4)
+                .filter(node -> !Holders.include(node, 4, "large"))
+                .findFirst()
+                .orElseThrow();
+        wide.world.await(wide.put(0, "large", 8 << 20));
+        wide.world.await(wide.put(0, "small", 10));
+        wide.settle();
+        Wires.Rule fetches = wide.world
+                .wires()
+                .hold(sent -> !sent.answer()
+                        && sent.request() instanceof StoreMessages.StoreFetch fetch
+                        && fetch.entry().key().equals("large"));
+        var reads = IntStream.range(0, 12)
+                .mapToObj(read -> wide.get(asked, "large"))
+                .toList();
+        assertThat(wide.world.await(wide.get(asked, "small"))).contains(10);
+        wide.world.runFor(Duration.ofMillis(20));
+        assertThat(fetches.hits()).isBetween(1, 4);
+
+        fetches.lift();
+        reads.forEach(read -> assertThat(wide.world.await(read)).contains(8 << 20));
     }
 
     @Test
