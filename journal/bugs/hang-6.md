@@ -1,6 +1,6 @@
 # hang-6: retries multiply their own work
 
-**Open. No fix was tried.**
+**Three parts are fixed; one is open.**
 
 **Found by** the testers of the log and the object log, the stress tester and a reviewer (models).
 
@@ -8,4 +8,17 @@
 
 **Cause.** `Takeover.ask` repeats a seal that is still repairing. `Compactor.round` stores a new pack whenever `VerifiedPuts` could not check the last. `S3Bucket.TIMEOUT` is fixed.
 
-**Test,** expected to fail: `FailingCallsTest.aPackThatCannotBeListedIsNotStoredAgainAndAgain`.
+**Fix.**
+
+- A node runs one repair for each segment (`TailRepairs`). A later call joins it, or takes its place if it has copied nothing for 0.5 s.
+- A pack whose put, listing or read-back fails repeats that step under the same key, until its segment is dead or appends need the link.
+- A service lets fewer bytes be on their way after a large upload has failed slowly (`UploadWindow`).
+
+**Wrong guess.** I first meant to lengthen the timeout with the size. That does not help against a store that gives a slow request up itself, and delays recovery from a silent one.
+
+**Test.** `BrokerSealTest.aTailThatIsAskedForAgainAndAgainIsRepairedOnce`, and two tests in `FailingCallsTest`. Each was seen to fail without its fix.
+
+**Cost.** After an outage, large uploads start with a small window, which doubles with each round. A pack that cannot be checked holds up the other packs of its round. Not measured.
+
+**Left.** One object must still pass in 10 s. On a link that is narrower than that, packs, windows and snapshots never pass, and a sound snapshot can be called damaged. No fix was tried.
+`FailingCallsTest.aPackGetsThroughALinkThatIsTooNarrowForItsTimeout` shows it.

@@ -24,6 +24,7 @@ public final class BrokerBackend implements Backend {
     private final BrokerPeers peers;
     private final SuspectBrokers suspects;
     private final Outbox outbox;
+    private final TailRepairs repairs;
     private final Map<Integer, Choice> placements = new HashMap<>();
     private List<Server> placedAmong = List.of();
 
@@ -31,6 +32,7 @@ public final class BrokerBackend implements Backend {
         this.peers = new BrokerPeers(loop, network, registry);
         this.suspects = new SuspectBrokers(peers, placements::clear);
         this.outbox = new Outbox(peers, suspects, MAX_BACKLOG_BYTES);
+        this.repairs = new TailRepairs(peers);
     }
 
     @Override
@@ -51,7 +53,7 @@ public final class BrokerBackend implements Backend {
 
     @Override
     public Loglet loglet(SegmentId segment, Placement placement) {
-        return new BrokerLoglet(peers, outbox, segment, placement);
+        return new BrokerLoglet(peers, outbox, repairs, segment, placement);
     }
 
     private boolean isUsable(Server server) {

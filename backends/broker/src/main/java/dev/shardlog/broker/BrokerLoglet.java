@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** One segment on its three brokers. */
-record BrokerLoglet(BrokerPeers peers, Outbox outbox, SegmentId segment, Placement placement) implements Loglet {
+record BrokerLoglet(BrokerPeers peers, Outbox outbox, TailRepairs repairs, SegmentId segment, Placement placement)
+        implements Loglet {
     /** Before copying blocks, the third broker gets this long to say that it has them already. */
     private static final Duration THIRD_ANSWER_GRACE = Duration.ofMillis(20);
 
@@ -34,7 +35,7 @@ record BrokerLoglet(BrokerPeers peers, Outbox outbox, SegmentId segment, Placeme
                         : completedFuture(first))
                 .thenCompose(evidence -> evidence.isDead()
                         ? failedFuture(CopyReader.gone(segment))
-                        : new TailRepair(peers, segment, evidence).run().thenApply(done -> evidence.tail()));
+                        : repairs.repairedTail(segment, evidence));
     }
 
     @Override

@@ -22,11 +22,25 @@ final class TailRepair {
     private final BrokerPeers peers;
     private final SegmentId segment;
     private final Evidence evidence;
+    private long progressNs;
+    private boolean stopped;
 
     TailRepair(BrokerPeers peers, SegmentId segment, Evidence evidence) {
         this.peers = peers;
         this.segment = segment;
         this.evidence = evidence;
+        this.progressNs = peers.loop().nowNs();
+    }
+
+    /** Whether it has copied nothing for so long that a message may have been lost. */
+    boolean isStalled() {
+        return peers.loop()
+                .hasElapsed(progressNs, peers.loop().timings().sealResend().dividedBy(2));
+    }
+
+    /** It begins no further step, and fails. */
+    void stop() {
+        stopped = true;
     }
 
     /** Fails transiently if a broker does. What was copied by then stays, so the next attempt has less to do. */
@@ -53,12 +67,19 @@ final class TailRepair {
             copied.complete(Done.DONE);
             return;
         }
+        if (stopped) {
+            copied.completeExceptionally(Failure.retryable("another repair has taken over"));
+            return;
+        }
         peers.loop()
                 .when(
                         peers.read(List.of(source), new ReadBlocks(segment, from, to, STEP_BYTES))
                                 .thenCompose(blocks -> storeElsewhere(source, blocks)
                                         .thenApply(done -> blocks.getLast().nextOffset())),
-                        next -> step(source, next, to, copied),
+                        next -> {
+                            progressNs = peers.loop().nowNs();
+                            step(source, next, to, copied);
+                        },
                         copied::completeExceptionally);
     }
 

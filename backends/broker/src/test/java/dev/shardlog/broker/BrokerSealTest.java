@@ -11,12 +11,16 @@ import dev.shardlog.loglet.Loglet;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Request;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -300,5 +304,29 @@ class BrokerSealTest {
         scene.await("the successor goes on", successor::allDurable);
         scene.assertReadable(successor, 6);
         assertThat(scene.holding("A", SEGMENT).held()).isEqualTo(Ranges.of(0, 3));
+    }
+
+    @Test
+    void aTailThatIsAskedForAgainAndAgainIsRepairedOnce() {
+        int blocks = 20;
+        scene.wires.drop(between("W", "C"));
+        IntStream.range(0, blocks).forEach(block -> writer.append(1, 1 << 20));
+        scene.await("two copies", writer::allDurable);
+        scene.wires.drop(between("S", "B"));
+        Set<Request<?>> copies = Collections.newSetFromMap(new IdentityHashMap<>());
+        scene.wires.setExtraDelay(message -> message.request() instanceof RepairBlocks
+                        && !message.answer()
+                        && message.to().equals("C")
+                        && copies.add(message.request())
+                ? Duration.ofMillis(300)
+                : Duration.ZERO);
+
+        CompletableFuture<Long> tail = scene.loglet("S", SEGMENT).findTail();
+        while (!tail.isDone()) {
+            scene.runMillis(1000);
+            var _ = scene.loglet("S", SEGMENT).findTail();
+        }
+        assertThat(tail).isCompletedWithValue(3L + blocks);
+        assertThat(copies).hasSizeLessThanOrEqualTo(blocks + 1);
     }
 }

@@ -52,7 +52,7 @@ final class Cleaner {
         this.recordedAtNs = loop.nowNs();
         this.store = context.lane(4);
         this.packs = new PackSweeper(context);
-        this.compactor = new Compactor(context, packs, fetcher);
+        this.compactor = new Compactor(context, packs, fetcher, deferred);
     }
 
     void start() {

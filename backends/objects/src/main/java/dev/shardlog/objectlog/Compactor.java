@@ -2,6 +2,7 @@ package dev.shardlog.objectlog;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.shardlog.loglet.Fate;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.objectlog.Extents.Extent;
 import dev.shardlog.objectlog.PackDraft.Source;
@@ -23,6 +24,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ final class Compactor {
     private final PackSweeper sweeper;
     private final PackFinder packs;
     private final Fetcher fetcher;
+    private final BooleanSupplier deferred;
 
     /** The copies that could not be read lately. Packs use another copy, or leave the run where it is. */
     private final Map<Extent, Long> failedAtNs = new HashMap<>();
@@ -58,7 +61,8 @@ final class Compactor {
 
     private int nextShard;
 
-    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher) {
+    Compactor(ServiceContext context, PackSweeper sweeper, Fetcher fetcher, BooleanSupplier deferred) {
+        this.deferred = deferred;
         this.context = context;
         this.loop = context.loop();
         this.reads = context.lane(64);
@@ -215,16 +219,21 @@ final class Compactor {
 
     private CompletableFuture<Boolean> store(ObjectIndex catalog, PackDraft draft) {
         String key = draft.key();
-        return puts.put(key, draft.contents()).handle((sound, error) -> {
-            sweeper.watch(draft.sources().getLast().segment());
-            if (error != null) {
-                LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
-                return false;
-            }
-            if (sound) {
-                draft.releaseFrom(catalog);
-            }
-            return sound;
-        });
+        SegmentId last = draft.sources().getLast().segment();
+        return puts.put(
+                        key,
+                        draft.contents(),
+                        () -> !deferred.getAsBoolean() && !(context.registry().fate(last) instanceof Fate.Dead))
+                .handle((sound, error) -> {
+                    sweeper.watch(last);
+                    if (error != null) {
+                        LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());
+                        return false;
+                    }
+                    if (sound) {
+                        draft.releaseFrom(catalog);
+                    }
+                    return sound;
+                });
     }
 }

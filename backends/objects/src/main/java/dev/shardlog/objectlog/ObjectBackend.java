@@ -133,7 +133,12 @@ public final class ObjectBackend implements Backend {
         public CompletableFuture<Long> findTail() {
             sealed.putLast(segment, loop.nowNs());
             SealUploads request = new SealUploads(holder.incarnation(), segment);
-            return ask(request, ServiceLink::answers, SEAL_TIMEOUT, SERVICES_TRIED)
+            // The holder seals in memory. Any other may need the store.
+            return ask(
+                            request,
+                            link -> link.equals(links.get(holder)) ? link.answers() : link.works(),
+                            SEAL_TIMEOUT,
+                            SERVICES_TRIED)
                     .thenApply(tail -> {
                         if (tail.equals(Tail.DEAD)) {
                             throw new Failure(Failure.Kind.GONE, "segment " + segment + " was cleaned up");
@@ -160,6 +165,9 @@ public final class ObjectBackend implements Backend {
             Registry.Server server = line.stream()
                     .filter(each -> qualifies(each, fit))
                     .findFirst()
+                    .or(() -> line.stream()
+                            .filter(each -> qualifies(each, ServiceLink::answers))
+                            .findFirst())
                     .orElse(line.getFirst());
             Duration timeout = server.holder().equals(holder)
                     ? holderTimeout
@@ -170,10 +178,13 @@ public final class ObjectBackend implements Backend {
                         Failure failure = Failure.of(error);
                         boolean another = failure.isTransient()
                                 && tries > 1
-                                && !qualifies(server, fit)
-                                && line.stream().anyMatch(each -> qualifies(each, fit));
+                                && (hasBetter(server, line, fit) || hasBetter(server, line, ServiceLink::answers));
                         return another ? ask(request, fit, holderTimeout, tries - 1) : failedFuture(failure);
                     });
         }
+    }
+
+    private boolean hasBetter(Registry.Server server, List<Registry.Server> line, Predicate<ServiceLink> fit) {
+        return !qualifies(server, fit) && line.stream().anyMatch(each -> qualifies(each, fit));
     }
 }

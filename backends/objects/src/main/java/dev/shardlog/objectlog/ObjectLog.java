@@ -42,6 +42,7 @@ public final class ObjectLog {
 
     private static final Logger LOG = LoggerFactory.getLogger(ObjectLog.class);
     private static final Duration TICK = Duration.ofMillis(250);
+    private static final Duration SUSPICIOUS = Duration.ofSeconds(1);
     private static final String STALLED = "the object store to take an upload";
 
     /** Reads have their own lane, so that they leave connections for uploads. */
@@ -70,8 +71,8 @@ public final class ObjectLog {
         intake = newIntake();
         network.serveInParts(UploadBlocks.class, this::append);
         network.serve(SealUploads.class, this::seal);
-        network.serve(
-                ReadUploads.class, new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses)::read);
+        SegmentReader reader = new SegmentReader(context, surveys, fetcher, new PackFinder(reads), losses);
+        network.serve(ReadUploads.class, read -> watched(reader.read(read)));
         network.serve(ProbeUploader.class, probe -> pulse());
         Cleaner cleaner = new Cleaner(context, surveys, fetcher, () -> intake.defersCompaction());
         cleaner.start();
@@ -152,13 +153,23 @@ public final class ObjectLog {
     }
 
     private CompletableFuture<Tail> sealByFence(SealUploads request) {
-        return recover(request).whenComplete((tail, error) -> {
+        return watched(recover(request)).whenComplete((tail, error) -> {
             if (error != null) {
                 losses.note(
                         request.segment(),
                         () -> recordedTail(request.segment()).isPresent() ? Done.now() : recover(request));
             }
         });
+    }
+
+    /** If a request that needs the store fails or is slow, the service tests the store, so that clients can turn to another. */
+    private <T> CompletableFuture<T> watched(CompletableFuture<T> request) {
+        context.loop()
+                .when(
+                        context.loop().within(SUSPICIOUS, "a request", request),
+                        answer -> {},
+                        failure -> intake().doubtStore());
+        return request;
     }
 
     private CompletableFuture<Tail> recover(SealUploads request) {

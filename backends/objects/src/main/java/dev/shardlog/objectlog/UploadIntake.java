@@ -80,6 +80,10 @@ final class UploadIntake implements Uploader.Listener {
         return uploader.freeBytes() < 2 * marginBytes && catalog.runs() < maxRuns;
     }
 
+    void doubtStore() {
+        uploader.doubtStore();
+    }
+
     boolean isStalled() {
         return uploader.isStalled();
     }

@@ -49,6 +49,7 @@ final class Uploader {
     private final Fences fences;
     private final Listener listener;
     private final Hedging hedging;
+    private final UploadWindow window;
     private final Set<UploadBatch> unconfirmed = new LinkedHashSet<>();
     private final DirectoryWriter directories;
     private @Nullable UploadBatch filling;
@@ -68,6 +69,7 @@ final class Uploader {
     private boolean awaitsStore;
     private long awaitsSinceNs;
     private boolean probing;
+    private boolean doubted;
 
     Uploader(ServiceContext context, ObjectIndex catalog, Fetcher fetcher, Fences fences, Listener listener) {
         this.context = context;
@@ -82,6 +84,7 @@ final class Uploader {
         this.budgetAllowsNs = nextFlushNs;
         this.fillerAtNs = nextFlushNs;
         this.hedging = new Hedging(tuning, nextFlushNs);
+        this.window = new UploadWindow(tuning.shareBytes());
     }
 
     /** What its queue can still take. Less than nothing if it is overfull. */
@@ -111,7 +114,7 @@ final class Uploader {
 
     /** Writers leave a stalled service, so it has to find out for itself that the store is back. */
     private void probeIfStalled() {
-        if (isStalled() && unconfirmed.isEmpty() && !probing) {
+        if (awaitsStore && (doubted || isStalled()) && unconfirmed.isEmpty() && !probing) {
             probing = true;
             loop.when(
                     context.bucket().put(Keys.PROBE, new byte[1]),
@@ -137,7 +140,7 @@ final class Uploader {
     }
 
     private boolean hasRoom() {
-        return uploads < MAX_UPLOADS && uploadingBytes < tuning.shareBytes() && nextSequence < lastInReach();
+        return uploads < MAX_UPLOADS && uploadingBytes < window.bytes() && nextSequence < lastInReach();
     }
 
     /** A search for unlisted objects would not find one beyond this sequence. */
@@ -193,8 +196,11 @@ final class Uploader {
     private List<UploadBatch> chooseCargo() {
         List<UploadBatch> cargo = new ArrayList<>();
         long bytes = 0;
+        long mostBytes = window.bytes() < tuning.shareBytes()
+                ? Math.min(tuning.objectBytes(), window.bytes())
+                : tuning.objectBytes();
         for (UploadBatch batch : unconfirmed) {
-            if (batch.copiesInFlight() == 0 && bytes < tuning.objectBytes()) {
+            if (batch.copiesInFlight() == 0 && bytes < mostBytes) {
                 cargo.add(batch);
                 bytes += batch.bytes();
             }
@@ -202,7 +208,7 @@ final class Uploader {
         hedging.sentNew(bytes, loop.nowNs());
         boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
         for (UploadBatch batch : unconfirmed) {
-            if (bytes + batch.bytes() <= tuning.objectBytes()
+            if (bytes + batch.bytes() <= mostBytes
                     && ((rides && batch.copiesInFlight() == 1) || (isOverdue(batch) && hedging.spend(batch.bytes())))) {
                 cargo.add(batch);
                 bytes += batch.bytes();
@@ -243,10 +249,7 @@ final class Uploader {
     }
 
     private void put(Table table, byte[] object, int puts, List<UploadBatch> cargo) {
-        if (!awaitsStore) {
-            awaitsStore = true;
-            awaitsSinceNs = loop.nowNs();
-        }
+        awaitStore();
         CompletableFuture<Boolean> fenced = race(Keys.shared(catalog.incarnation(), table.sequence()), object, puts)
                 .thenCompose(done -> {
                     storeAnswered();
@@ -302,6 +305,10 @@ final class Uploader {
         }
         loop.when(
                 Futures.all(all).whenComplete((done, error) -> {
+                    window.ended(
+                            all.stream().anyMatch(put -> !put.isCompletedExceptionally()),
+                            loop.nowNs() - startNs,
+                            object.length);
                     uploads--;
                     uploadingBytes -= object.length;
                 }),
@@ -310,7 +317,21 @@ final class Uploader {
         return first;
     }
 
+    /** A read or a seal has gone badly. A service with nothing to upload would not notice that it is cut off. */
+    void doubtStore() {
+        doubted = true;
+        awaitStore();
+    }
+
+    private void awaitStore() {
+        if (!awaitsStore) {
+            awaitsStore = true;
+            awaitsSinceNs = loop.nowNs();
+        }
+    }
+
     private void storeAnswered() {
+        doubted = false;
         awaitsStore = false;
         failuresInARow = 0;
     }

@@ -12,10 +12,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Stores objects that replace others. The old ones may go only once any reader would find the new one, and it is sound. */
 final class VerifiedPuts {
     private static final Duration LISTING_PAUSE = Duration.ofSeconds(1);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
     private final Loop loop;
     private final Bucket store;
@@ -27,10 +29,17 @@ final class VerifiedPuts {
         this.worker = worker;
     }
 
-    /** Gives whether the object is listed, and has been read back whole. One that reads back wrong is deleted. */
-    CompletableFuture<Boolean> put(String key, byte[] contents) {
-        return store.put(key, contents)
-                .thenCompose(done -> awaitListing(key).thenCombine(readsBack(key, contents), (listed, sound) -> sound))
+    /**
+     * Gives whether the object is listed, and has been read back whole. One that reads back wrong is deleted.
+     *
+     * @param persists whether to repeat a step that has failed. A caller that starts anew under another key must, since this one may be stored
+     */
+    CompletableFuture<Boolean> put(String key, byte[] contents, BooleanSupplier persists) {
+        return loop.retry(RETRY_PAUSE, persists, () -> store.put(key, contents))
+                .thenCompose(done -> loop.retry(RETRY_PAUSE, persists, () -> awaitListing(key))
+                        .thenCombine(
+                                loop.retry(RETRY_PAUSE, persists, () -> readsBack(key, contents)),
+                                (listed, sound) -> sound))
                 .thenCompose(sound -> sound
                         ? completedFuture(true)
                         : store.delete(List.of(key)).thenApply(done -> false));
@@ -48,7 +57,7 @@ final class VerifiedPuts {
                         : loop.sleep(LISTING_PAUSE)
                                 .thenCompose(done -> store.get(key, 0, 1))
                                 .thenCompose(start -> start.isEmpty()
-                                        ? failedFuture(Failure.unknown(key + " has gone"))
+                                        ? failedFuture(new Failure(Failure.Kind.GONE, key + " has gone"))
                                         : awaitListing(key)));
     }
 }

@@ -124,12 +124,13 @@ final class WindowWriter {
                     Table table = draft.table(number, tuning.windowObjectBytes());
                     return new Built(table, draft.contents(table));
                 })
-                .thenCompose(built -> puts.put(key, built.contents()).thenAccept(sound -> {
-                    if (sound) {
-                        catalog.verified(catalog.addWindow(built.table()));
-                        report(draft, built.table());
-                    }
-                }))
+                .thenCompose(built -> puts.put(key, built.contents(), () -> false)
+                        .thenAccept(sound -> {
+                            if (sound) {
+                                catalog.verified(catalog.addWindow(built.table()));
+                                report(draft, built.table());
+                            }
+                        }))
                 .whenComplete((done, error) -> {
                     if (error != null) {
                         LOG.debug("cannot store {}: {}", key, Failure.of(error).getMessage());

@@ -16,7 +16,6 @@ class FailingCallsTest {
     private final TestAppender appender = scene.open(0);
 
     @Test
-    @KnownBug(id = "hang-5", failsWith = "a seal by the service that reaches the store")
     void aServiceThatIsCutOffFromTheStoreHoldsUpNoSeal() {
         scene.write(3, appender);
         scene.services.kill("log-0");
@@ -32,12 +31,46 @@ class FailingCallsTest {
     }
 
     @Test
-    @KnownBug(id = "hang-6", failsWith = "the packs of one segment")
+    void norDoesItHoldUpAReadOfItsOwnHistory() {
+        scene.write(3, appender);
+        scene.end(appender);
+        scene.until("it is packed", () -> scene.shared().isEmpty());
+        scene.bucket.hold(call -> call.node().equals("log-0"));
+        scene.assertHolds(appender, 3);
+    }
+
+    @Test
     void aPackThatCannotBeListedIsNotStoredAgainAndAgain() {
         scene.write(3, appender);
         scene.bucket.refuse(call -> call.verb() == Verb.LIST && call.key().startsWith(Keys.PACKS));
         scene.end(appender);
         scene.pass(60_000);
         assertThat(scene.bucket.keys(Keys.PACKS)).as("the packs of one segment").hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aBacklogGetsThroughALinkOnWhichItsUploadsWouldAllTimeOutTogether() {
+        Scene narrow = new Scene(1, ObjectTuning.DEFAULT);
+        TestAppender busy = narrow.open(0);
+        narrow.bucket.setSharedLink(4_000_000);
+        for (int block = 0; block < 60; block++) {
+            busy.append(1, 1 << 20);
+        }
+        narrow.until("every block is stored", busy::allDurable);
+        assertThat(narrow.bucket.putBytes()).isLessThan(4L * (60 << 20));
+    }
+
+    @Test
+    @KnownBug(id = "hang-6", failsWith = "a pack, over a narrow link")
+    void aPackGetsThroughALinkThatIsTooNarrowForItsTimeout() {
+        Scene narrow = new Scene(1, ObjectTuning.DEFAULT);
+        TestAppender busy = narrow.open(0);
+        narrow.write(8, 1 << 20, List.of(busy));
+        narrow.bucket.setSharedLink(1_000_000);
+        narrow.end(busy);
+        narrow.pass(300_000);
+        assertThat(narrow.bucket.keys(Keys.PACKS))
+                .as("a pack, over a narrow link")
+                .isNotEmpty();
     }
 }

@@ -82,6 +82,8 @@ public final class SimBucket {
     private final long[] counts = new long[Verb.values().length];
     private final Set<String> damagedKeys = new HashSet<>();
     private long putBytes;
+    private long linkBytesPerSecond;
+    private int putsOnLink;
     private Speed speed = Speed.LOCAL;
     private double errors;
     private double chaos;
@@ -115,6 +117,11 @@ public final class SimBucket {
 
     public void setSpeed(Speed speed) {
         this.speed = speed;
+    }
+
+    /** Makes puts share a link equally. */
+    public void setSharedLink(long bytesPerSecond) {
+        linkBytesPerSecond = bytesPerSecond;
     }
 
     /** Sets the chance that a request is refused, and has no effect. */
@@ -361,21 +368,37 @@ public final class SimBucket {
             }
             long actsAtNs = random.nextLong(totalNs + 1);
             boolean replyLost = happens(chaos);
+            long linkBytes = verb == Verb.PUT && linkBytesPerSecond > 0 ? bytes : 0;
             world.afterNs(
                     actsAtNs,
-                    () -> pass(call, requestHolds, () -> {
-                        T answer = action.get();
-                        if (!replyLost) {
-                            pass(
-                                    call,
-                                    replyHolds,
-                                    () -> node.schedule(Duration.ofNanos(totalNs - actsAtNs), () -> {
-                                        timer.cancel();
-                                        result.complete(answer);
-                                    }));
-                        }
-                    }));
+                    () -> carry(
+                            linkBytes,
+                            result,
+                            () -> pass(call, requestHolds, () -> {
+                                T answer = action.get();
+                                if (!replyLost) {
+                                    pass(
+                                            call,
+                                            replyHolds,
+                                            () -> node.schedule(Duration.ofNanos(totalNs - actsAtNs), () -> {
+                                                timer.cancel();
+                                                result.complete(answer);
+                                            }));
+                                }
+                            })));
             return result;
+        }
+
+        /** Moves bytes over the shared link, until they have arrived or their caller has given up. */
+        private void carry(long left, CompletableFuture<?> call, Runnable arrived) {
+            if (left <= 0) {
+                arrived.run();
+            } else if (!call.isDone()) {
+                putsOnLink++;
+                world.after(
+                        Duration.ofMillis(10),
+                        () -> carry(left - linkBytesPerSecond / 100 / putsOnLink--, call, arrived));
+            }
         }
     }
 }
