@@ -15,9 +15,10 @@
 - `up` warns of a `--bucket` that it does not use, as it does of other options.
 
 **Wrong guesses.** Recording the label at each start would lock the real bucket out after one start on a stale copy that wrote nothing. Putting it before the first upload added a
-GET, a PUT and a GET to a switch's first write, and `LeadInTest` failed. It is now stored at the start, and only the commit runs beside the upload.
+GET, a PUT and a GET to a switch's first write, and `LeadInTest` failed. It is now stored at the start, and only a GET of it and the commit run beside the upload. I first left that GET out, and a tester showed that a bucket which was mended or restored
+under an idle service was then locked out.
 
-**Test.** Six tests in `CheckedBucketTest`, of which five fail without the fix and one guards against the first wrong guess; `EndpointSelectorTest`; `EndToEndTest` for `up`.
+**Test.** Seven tests in `CheckedBucketTest`, of which five fail without the fix and two guard against my own mistakes; `EndpointSelectorTest`; `EndToEndTest` for `up`.
 
 **Cost.** A start takes one more PUT and GET, and up to 0.5 s more with a silent endpoint or 1 s with silent peers. A run's first upload needs the metadata. Each run leaves 8 bytes in the bucket.
 A backup from before the last restart is refused until the operator stores the label, as the runbook says. Not measured on real processes.

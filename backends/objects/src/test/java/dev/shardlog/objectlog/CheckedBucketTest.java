@@ -167,6 +167,19 @@ class CheckedBucketTest {
     }
 
     @Test
+    void aBucketThatWasRestoredUnderAnIdleRunGetsNoLabelThatItLacks() {
+        putData(start("one", right), 1);
+        stop("one");
+        Map<String, byte[]> backup = Map.copyOf(right.objects());
+        Bucket idle = start("idle", right);
+        assertThat(problemsAfter(1, "idle")).isEmpty();
+        right.objects().keySet().retainAll(backup.keySet());
+
+        putData(idle, 2);
+        assertThat(problemsAfter(30, "idle")).isEmpty();
+    }
+
+    @Test
     void anEndpointWithoutTheLabelGetsNoCallAndIsNamed() {
         putData(start("one", right), 1);
         putData(start("two", right, wrong, right), 20);

@@ -80,9 +80,19 @@ final class BucketLabel {
     CompletableFuture<Boolean> renew() {
         return record.read()
                 .thenCompose(id -> id.equals(Optional.ofNullable(inherited))
-                        ? prepare().thenCompose(done -> record.replace(inherited, proposal))
+                        ? requirePrepared().thenCompose(done -> record.replace(inherited, proposal))
                         : completedFuture(id.orElse("")))
                 .thenApply(proposal::equals);
+    }
+
+    /** The bucket may have been emptied and mended, or restored, since the next label was stored. */
+    private CompletableFuture<Done> requirePrepared() {
+        return prepare().thenCompose(done -> exists(bucket, PREFIX + proposal)).thenCompose(present -> {
+            if (!present) {
+                prepared = null;
+            }
+            return prepare();
+        });
     }
 
     static Failure lacking(String subject, String label) {
