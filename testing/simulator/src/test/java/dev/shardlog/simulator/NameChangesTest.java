@@ -14,7 +14,6 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
-import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -251,7 +250,6 @@ class NameChangesTest {
 
     /** Release 0.2.0 logged the same claim for a request through an alias as for one to its index. */
     @Test
-    @KnownBug(id = "wrong-15", failsWith = "idempotency_conflict_exception")
     void aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias() {
         Http.Answer first = keyed("POST /blue/_doc", "{}");
         Http.Answer again = keyed("POST /shop/_doc", "{}");

@@ -3,6 +3,7 @@ package dev.shardlog.gateway.documents;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.shardlog.client.Appended;
 import dev.shardlog.client.Numbered;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +80,7 @@ final class ActionWriter {
         return documents.stateForWriting().thenCompose(state -> {
             checkNames(state, request.items());
             if (request.key() != null) {
-                return logKeyed(request, request.key()).thenCompose(logged -> findOutcomes(request));
+                return logKeyed(state, request, request.key()).thenCompose(logged -> findOutcomes(request));
             }
             List<Item> deletes = idleDeletes(request.items());
             return refuseWithoutIndex(state, deletes, request)
@@ -108,10 +110,7 @@ final class ActionWriter {
                     checked.add(item.index);
                 }
                 if (item.failure != null) {
-                    item.index = requireNonNullElse(
-                            Names.writeIndex(
-                                    item.index, Names.of(state, item.index).targets()),
-                            item.index);
+                    item.index = indexOf(state, item.index);
                 }
             } catch (Failure refused) {
                 item.failure = item.action.verb() == Action.Verb.DELETE ? Names.noSuchIndex(item.index) : refused;
@@ -161,6 +160,10 @@ final class ActionWriter {
         });
     }
 
+    private static String indexOf(ClusterState state, String name) {
+        return requireNonNullElse(Names.writeIndex(name, Names.of(state, name).targets()), name);
+    }
+
     private static boolean exists(ClusterState state, String name) {
         return Names.isIndex(state, name) || Names.isAlias(state, name);
     }
@@ -172,15 +175,23 @@ final class ActionWriter {
                 .whenComplete((expired, error) -> producers.giveBack(turn, error == null && expired));
     }
 
-    private CompletableFuture<Boolean> logKeyed(Request request, IdempotencyKey key) {
-        return offload.run(request.bytes(), () -> key.claim(request.items()))
+    private CompletableFuture<List<Ack>> claim(Request request, IdempotencyKey key, UnaryOperator<String> naming) {
+        return offload.run(request.bytes(), () -> key.claim(request.items(), naming))
                 .thenCompose(claim -> cluster.append(new Numbered(
                         ProducerId.claiming(key.hash()),
                         1,
                         List.of(claim),
                         deadlineOf(request),
                         Numbered.Sender.CLIENT)))
-                .thenApply(Appended::all)
+                .thenApply(Appended::all);
+    }
+
+    /** A key may have been claimed under the indexes that the request's aliases stand for, as release 0.2.0 did with all. */
+    private CompletableFuture<Boolean> logKeyed(ClusterState state, Request request, IdempotencyKey key) {
+        return claim(request, key, name -> name)
+                .exceptionallyCompose(error -> Failure.of(error).kind() == Failure.Kind.CONFLICT
+                        ? claim(request, key, name -> indexOf(state, name))
+                        : failedFuture(error))
                 .exceptionally(error -> {
                     Failure failure = Failure.of(error);
                     throw failure.kind() == Failure.Kind.CONFLICT

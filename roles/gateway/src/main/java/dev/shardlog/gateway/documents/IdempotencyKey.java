@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +39,14 @@ record IdempotencyKey(String sha256) {
         return HexFormat.fromHexDigitsToLong(sha256, 0, 16);
     }
 
-    /** It covers names as they were given, so a resend after a swap of an alias is the same request. */
-    Write claim(List<Item> items) {
+    /** @param naming leaves names as they were given for a new claim, so that a resend after a swap of an alias is the same request */
+    Write claim(List<Item> items, UnaryOperator<String> naming) {
         MessageDigest digest = Bytes.newSha256();
         for (Item item : items) {
             Action action = item.action;
             for (byte[] part : List.of(
                     action.verb().label.getBytes(UTF_8),
-                    action.name().getBytes(UTF_8),
+                    naming.apply(action.name()).getBytes(UTF_8),
                     requireNonNullElse(action.id(), "").getBytes(UTF_8),
                     action.conditions().encode(),
                     action.doc())) {
