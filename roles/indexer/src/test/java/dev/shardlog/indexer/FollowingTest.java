@@ -38,7 +38,6 @@ class FollowingTest {
     private Rig rig;
     private SimNode probe;
     private boolean writing = true;
-    private boolean scoresAreExact = true;
 
     /** Copies save their notes of rejections at different times, so each inverts those for itself. */
     private boolean rejections = true;
@@ -142,23 +141,8 @@ class FollowingTest {
             others.lift();
         }
         assertThat(answers.getFirst().at("/0/hits")).isNotEmpty();
-        if (!scoresAreExact) {
-            JsonNode first = answers.getFirst().get(0).deepCopy();
-            for (JsonNode answer : answers) {
-                removeIfClose(answer.get(0), first, "max_score");
-                for (int hit = 0; hit < first.get("hits").size(); hit++) {
-                    removeIfClose(answer.at("/0/hits/" + hit), first.at("/hits/" + hit), "_score");
-                }
-            }
-        }
         assertThat(answers).containsOnly(answers.getFirst());
         rig.assertAgreesWithModel("shop");
-    }
-
-    private static void removeIfClose(JsonNode actual, JsonNode expected, String score) {
-        assertThat(((ObjectNode) actual).remove(score).doubleValue())
-                .isPositive()
-                .isCloseTo(expected.get(score).doubleValue(), withinPercentage(0.1));
     }
 
     @Test
@@ -187,8 +171,7 @@ class FollowingTest {
         rig.startAll().create("shop", Model.PROPERTIES);
         run(1);
         ALL.forEach(name -> rig.slowLanes.put(name, "invert"));
-        // Beyond 2,048 documents, a segment's statistics for scores are estimates.
-        scoresAreExact = documents <= 2048;
+
         for (int id = 0; id < documents; id++) {
             rig.append(Write.upsert("shop", "id-" + id, "{\"title\":\"oak " + id + "\"}"));
         }

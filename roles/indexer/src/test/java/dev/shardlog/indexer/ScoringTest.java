@@ -118,6 +118,48 @@ class ScoringTest {
         assertThat(scores(shared.search("shop", search))).isNotEmpty().isEqualTo(scores(alone.search("shop", search)));
     }
 
+    /** The dead documents are unlike the live ones: all of one category, and with texts of another length. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'match': {'title': 'desk lamp'}}",
+                "{'match': {'about': 'w3'}}",
+                "{'fuzzy': {'wood': 'oak'}}",
+                "{'fuzzy': {'badge': 'sale'}}"
+            })
+    void deadDocumentsAndChangesOfALargeSegmentAreCountedExactly(String query) {
+        Rig changed = oneLargeSegment();
+        Rig fresh = oneLargeSegment();
+        List<Write> changes = new ArrayList<>();
+        for (Rig rig : List.of(changed, fresh)) {
+            rig.create(
+                    "shop",
+                    "{\"wood\": {\"type\": \"keyword\", \"doc_values\": false}, \"badge\": {\"type\": \"keyword\"}}");
+        }
+        for (int n = 0; n < 6000; n++) {
+            boolean dies = n < 1500;
+            String about = n % 10 == 0 ? "w3 ".repeat(dies ? 47 : 41 + n % 13) : "";
+            String product = "{\"title\":\"%s\",\"about\":\"%s\",\"wood\":%s,\"badge\":%%s}"
+                    .formatted(n < 2900 ? "oak desk" : "oak lamp", about, n % 3 == 0 || dies ? "\"oak\"" : "null");
+            String badge = n % 100 == 0 ? "\"sale\"" : n % 7 == 0 ? "\"new\"" : "null";
+            changed.append(Write.upsert("shop", "" + n, product.formatted("\"sale\"")));
+            changes.add(dies ? Write.delete("shop", "" + n) : Write.set("shop", "" + n, "{\"badge\":" + badge + "}"));
+            if (!dies) {
+                fresh.append(Write.upsert("shop", "" + n, product.formatted(badge)));
+            }
+        }
+        changed.world.runFor(Duration.ofSeconds(30));
+        changed.refresh("shop");
+        changes.forEach(changed::append);
+        for (Rig rig : List.of(changed, fresh)) {
+            rig.world.runFor(Duration.ofSeconds(10));
+            rig.refresh("shop");
+        }
+
+        String search = "{\"query\": " + query.replace('\'', '"') + "}";
+        assertThat(scores(changed.search("shop", search))).isNotEmpty().isEqualTo(scores(fresh.search("shop", search)));
+    }
+
     private static Rig oneLargeSegment() {
         Rig rig = new Rig(1, 1, 1);
         rig.tuning = new IndexerTuning(Duration.ofMinutes(1), 64 << 20, 1 << 20, 2, 1 << 20);

@@ -82,7 +82,7 @@ final class Scoring implements Vocabulary {
                 field, documents, documents, Math.max(documents, sizeOf(field).words()), documents);
     }
 
-    /** A term may have been indexed since it was counted, and the counts of large segments are estimates. */
+    /** A term may have been indexed since it was counted. */
     private long plausible(String field, long frequency) {
         return Math.clamp(frequency, 1, documents(field));
     }

@@ -105,7 +105,7 @@ final class Spellings {
         return new Spelling(term, edits == 0 ? 1 : 1 - (float) edits / shorter);
     }
 
-    /** Whether some live document has a term. Unlike its frequency, that is never an estimate. */
+    /** Whether some live document has a term. */
     static boolean isInUse(Term term, List<SearchedSegment> segments) throws IOException {
         Window window = new Window();
         for (SearchedSegment segment : segments) {

@@ -63,11 +63,11 @@ final class TermCounter implements Vocabulary {
         Long frequency = known.get(term.text());
         if (frequency == null) {
             budget.keep(Statistics.bytesOf(term.text()));
-            double sum = 0;
+            long sum = 0;
             for (SearchedSegment segment : segments) {
                 sum += LiveCounts.frequency(segment, term);
             }
-            frequency = Math.round(sum);
+            frequency = sum;
             known.put(term.text(), frequency);
         }
         return frequency;

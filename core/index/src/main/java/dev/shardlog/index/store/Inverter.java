@@ -1,5 +1,6 @@
 package dev.shardlog.index.store;
 
+import org.apache.lucene.document.NumericDocValuesField;
 import dev.shardlog.documents.mapping.Analysis;
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.mapping.Mapping;
@@ -88,6 +89,7 @@ final class Inverter implements DocumentWalker.Sink, Closeable {
                         Printable.line(unreadable.toString()));
             }
         }
+        texts.endDocument((name, words) -> fields.add(new NumericDocValuesField(Schema.wordsPastNormOf(name), words)));
         writer.addDocument(fields);
         doc++;
     }

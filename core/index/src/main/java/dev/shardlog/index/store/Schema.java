@@ -22,6 +22,11 @@ public final class Schema {
         return index + '/' + name;
     }
 
+    /** A column of how many more words a text has than its norm says, which rounds down past 40. No path has a blank part. */
+    public static String wordsPastNormOf(String field) {
+        return field + "..";
+    }
+
     public static String indexOf(String scoped) {
         return scoped.substring(0, scoped.indexOf('/'));
     }

@@ -28,7 +28,7 @@ final class FieldWords {
 
     /** @param gap the positions to leave free, if the document has a value already */
     void begin(int doc, int gap) {
-        if (docCount > 0 && docs[docCount - 1] == doc) {
+        if (endsWith(doc)) {
             position += gap;
             return;
         }
@@ -54,6 +54,17 @@ final class FieldWords {
     /** @param positions those of the stop words after a value's last word */
     void skip(int positions) {
         position += positions;
+    }
+
+    /** Whether the latest value was this document's. */
+    boolean endsWith(int doc) {
+        return docCount > 0 && docs[docCount - 1] == doc;
+    }
+
+    /** How many of the latest document's words its norm leaves out. */
+    int wordsPastNorm() {
+        int before = docCount > 1 ? ends[docCount - 2] : 0;
+        return wordCount - before - SmallFloat.byte4ToInt(SmallFloat.intToByte4(lengths[docCount - 1]));
     }
 
     static long pair(int high, int low) {

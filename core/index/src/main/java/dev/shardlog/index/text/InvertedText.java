@@ -1,5 +1,9 @@
 package dev.shardlog.index.text;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.ObjIntConsumer;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -21,6 +25,7 @@ public final class InvertedText {
     public static final int POSITION_GAP = 100;
 
     private final Map<String, FieldWords> fields = new HashMap<>();
+    private final List<String> ofDocument = new ArrayList<>();
     private final AsciiWords ascii = new AsciiWords();
 
     public boolean has(String name) {
@@ -30,6 +35,9 @@ public final class InvertedText {
     /** @param standard whether the analyser is Lucene's standard one, without stop words */
     public void add(int doc, String name, String text, Analyzer analyzer, boolean standard) {
         FieldWords field = fields.computeIfAbsent(name, first -> new FieldWords());
+        if (!field.endsWith(doc)) {
+            ofDocument.add(name);
+        }
         field.begin(doc, POSITION_GAP);
         if (standard && ascii.add(text, field)) {
             return;
@@ -47,6 +55,17 @@ public final class InvertedText {
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
+    }
+
+    /** Tells each field of the latest document whose norm leaves out some words, and how many. */
+    public void endDocument(ObjIntConsumer<String> wordsPastNorm) {
+        for (String name : ofDocument) {
+            int words = requireNonNull(fields.get(name)).wordsPastNorm();
+            if (words > 0) {
+                wordsPastNorm.accept(name, words);
+            }
+        }
+        ofDocument.clear();
     }
 
     /** @param rest the same documents with their other fields, and with each of these as a text field that has no words */

@@ -68,9 +68,7 @@ class GeneratedSearchTest {
                         }
                         writes.get();
                     }
-                    if (products < LiveCounts.EXACT_UP_TO) {
-                        checkStatistics(finder, view, plain);
-                    }
+                    checkStatistics(finder, view, plain);
                 }
             }
         }

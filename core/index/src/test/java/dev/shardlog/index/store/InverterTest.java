@@ -203,6 +203,7 @@ class InverterTest {
         }
         Map<String, List<String>> expected = listing(stock);
         Map<String, List<String>> found = listing(inverted);
+        expected.keySet().forEach(field -> found.remove(Schema.wordsPastNormOf(field)));
         assertThat(found.keySet()).isEqualTo(expected.keySet());
         expected.forEach((field, lines) -> {
             for (int line = 0; line < lines.size(); line++) {

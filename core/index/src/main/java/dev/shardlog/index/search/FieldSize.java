@@ -1,0 +1,118 @@
+package dev.shardlog.index.search;
+
+import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
+
+import dev.shardlog.index.store.Schema;
+import dev.shardlog.query.model.Statistics;
+import java.io.IOException;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many of a segment's live documents were built with a field, and their words there. Each count starts from the one before,
+ * and reads only the documents that have died or come alive since. Any thread may call.
+ */
+final class FieldSize {
+    /** Gives the words of rising documents. */
+    private interface Lengths {
+        long of(int doc) throws IOException;
+    }
+
+    private record Count(FixedBitSet live, long documents, long words) {}
+
+    private final String field;
+    private final int maxDoc;
+    private final long builtWords;
+
+    /** By document, for a keyword with no column, which only its postings tell of. */
+    private final int @Nullable [] termCounts;
+
+    /** Less than {@link #builtWords} if release 0.3.0 indexed long texts, whose lengths it only rounded. */
+    private final long knownWords;
+
+    private volatile Count last;
+
+    FieldSize(LeafReader segment, String field) throws IOException {
+        Terms terms = Terms.getTerms(segment, field);
+        this.field = field;
+        this.maxDoc = segment.maxDoc();
+        this.builtWords = terms.getSumTotalTermFreq();
+        this.termCounts = segment.getNormValues(field) == null && segment.getSortedSetDocValues(field) == null
+                ? countTerms(terms, maxDoc)
+                : null;
+        FixedBitSet all = new FixedBitSet(maxDoc);
+        all.set(0, maxDoc);
+        this.last = recount(lengthsIn(segment, field, termCounts), new Count(new FixedBitSet(maxDoc), 0, 0), all);
+        this.knownWords = last.words();
+    }
+
+    private static int[] countTerms(Terms terms, int maxDoc) throws IOException {
+        int[] counts = new int[maxDoc];
+        PostingsEnum docs = null;
+        for (TermsEnum each = terms.iterator(); each.next() != null; ) {
+            docs = each.postings(docs, PostingsEnum.NONE);
+            for (int doc = docs.nextDoc(); doc != NO_MORE_DOCS; doc = docs.nextDoc()) {
+                counts[doc]++;
+            }
+        }
+        return counts;
+    }
+
+    long bytes() {
+        return maxDoc / Byte.SIZE + (termCounts == null ? 0 : (long) Integer.BYTES * maxDoc);
+    }
+
+    /** @param live is never changed */
+    @SuppressWarnings("ReferenceEquality")
+    Statistics.Size among(LeafReader segment, FixedBitSet live) throws IOException {
+        Count count = last;
+        if (count.live() != live) {
+            count = recount(lengthsIn(segment, field, termCounts), count, live);
+            last = count;
+        }
+        return new Statistics.Size(
+                count.documents(),
+                knownWords == builtWords
+                        ? count.words()
+                        : Math.round(builtWords * ((double) count.words() / knownWords)));
+    }
+
+    private static Count recount(Lengths lengths, Count before, FixedBitSet live) throws IOException {
+        long documents = before.documents();
+        long words = before.words();
+        long[] then = before.live().getBits();
+        long[] now = live.getBits();
+        for (int word = 0; word < FixedBitSet.bits2words(live.length()); word++) {
+            for (long changed = then[word] ^ now[word]; changed != 0; changed &= changed - 1) {
+                int doc = word * Long.SIZE + Long.numberOfTrailingZeros(changed);
+                long length = live.get(doc) ? lengths.of(doc) : -lengths.of(doc);
+                documents += Long.signum(length);
+                words += length;
+            }
+        }
+        return new Count(live, documents, words);
+    }
+
+    private static Lengths lengthsIn(LeafReader segment, String field, int @Nullable [] termCounts) throws IOException {
+        if (termCounts != null) {
+            return doc -> termCounts[doc];
+        }
+        NumericDocValues norms = segment.getNormValues(field);
+        if (norms == null) {
+            SortedSetDocValues column = DocValues.getSortedSet(segment, field);
+            return doc -> column.advanceExact(doc) ? column.docValueCount() : 0;
+        }
+        NumericDocValues rest = DocValues.getNumeric(segment, Schema.wordsPastNormOf(field));
+        return doc -> !norms.advanceExact(doc)
+                ? 0
+                : SmallFloat.byte4ToInt((byte) norms.longValue()) + (rest.advanceExact(doc) ? rest.longValue() : 0);
+    }
+}
