@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import java.util.IntSummaryStatistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -41,6 +42,10 @@ final class Rounds {
     private final ReplicaSelector selector;
     private final Search search;
     private final Search brief;
+
+    /** Whether the page comes after so many hits that their sources are best left out. */
+    private final boolean late;
+
     private final Scatter.Caller caller;
     private final IndexerMessages.Asker asker;
     private final List<Share> shares = new ArrayList<>();
@@ -60,8 +65,11 @@ final class Rounds {
         groups.forEach(group -> shares.add(new Share(group)));
         int top = Math.min(search.top(), Ranking.share(search.top(), groups.size(), DEVIATIONS_OF_HITS) + 1);
         boolean spares = SourceFilter.ALL.equals(search.source()) && search.top() <= MOST_HITS_TO_SPARE_SOURCES;
-        this.brief =
-                search.withTop(top, spares ? Ranking.share(search.top(), groups.size(), DEVIATIONS_OF_SOURCES) : top);
+        this.late = search.firstSource() > 0 && search.top() > MOST_HITS_TO_SPARE_SOURCES && search.source() != null;
+        this.brief = search.withTop(
+                top,
+                late ? Math.max(0, Ranking.share(search.firstSource(), groups.size(), -DEVIATIONS_OF_HITS)) : 0,
+                spares ? Ranking.share(search.top(), groups.size(), DEVIATIONS_OF_SOURCES) : top);
         this.asker = new IndexerMessages.Asker(caller.parameters().token(), caller.requestBytes(), answerBytes());
     }
 
@@ -85,13 +93,17 @@ final class Rounds {
     private CompletableFuture<List<Part>> complete() {
         List<Part> parts = new ArrayList<>();
         shares.forEach(share -> parts.addAll(share.parts));
-        if (brief.sources() == search.top()) {
+        if (!late && brief.sources() == search.top()) {
             return completedFuture(parts);
         }
         List<Ranking.Ranked> best = Ranking.best(search, parts);
         List<CompletableFuture<Done>> asked = new ArrayList<>();
         for (Share share : shares) {
-            share.complete(best, asked);
+            if (late) {
+                share.completeLate(best, asked);
+            } else {
+                share.complete(best, asked);
+            }
         }
         return asked.isEmpty() ? completedFuture(parts) : Futures.all(asked).thenCompose(done -> complete());
     }
@@ -113,6 +125,9 @@ final class Rounds {
 
         /** A hit has changed since it was found. Its new source might not match, so the group must search again. */
         private boolean outdated;
+
+        /** How many more sources to ask for on each side of a late page. It doubles, so changing documents cannot outrun it. */
+        private int margin = 8;
 
         Share(Scatter.Group group) {
             this.group = group;
@@ -156,9 +171,34 @@ final class Rounds {
             }
             if (mayHaveMore || outdated) {
                 whole = true;
-                asked.add(find(search));
+                asked.add(find(search.withTop(search.top(), 0, search.top())));
             } else {
                 bare.forEach(ranked -> asked.add(fetchSource(ranked.part().scope(), ranked.place())));
+            }
+        }
+
+        /** The same for a late page, which searches again for the sources around those that are lacking. */
+        void completeLate(List<Ranking.Ranked> best, List<CompletableFuture<Done>> asked) {
+            IntSummaryStatistics shown = new IntSummaryStatistics();
+            boolean mayHaveMore = false;
+            boolean lacks = false;
+            for (int rank = 0; rank < best.size(); rank++) {
+                Ranking.Ranked ranked = best.get(rank);
+                if (isOwn(ranked.part())) {
+                    mayHaveMore |= !whole && ranked.place() == brief.top() - 1 && brief.top() < search.top();
+                    if (rank >= search.firstSource()) {
+                        shown.accept(ranked.place());
+                        lacks |= ranked.hit().document().source().length == 0;
+                    }
+                }
+            }
+            if (mayHaveMore) {
+                whole = true;
+                asked.add(find(search.withTop(search.top(), 0, 0)));
+            } else if (lacks) {
+                margin *= 2;
+                int top = whole ? search.top() : brief.top();
+                asked.add(find(search.withTop(top, Math.max(0, shown.getMin() - margin), shown.getMax() + margin)));
             }
         }
 

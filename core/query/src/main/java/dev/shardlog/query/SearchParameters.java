@@ -81,8 +81,11 @@ public record SearchParameters(Map<String, String> values, String token) {
                         json.put(name, text);
                     }
                 }
-                case "_source_includes", "_source_excludes" ->
-                    putPatterns(json, name.substring("_source_".length()), text);
+                case "_source_includes", "_source_excludes" -> {
+                    if (!"false".equals(values.get("_source"))) {
+                        putPatterns(json, name.substring("_source_".length()), text);
+                    }
+                }
                 case "sort" -> putSort(json, text);
                 default -> {}
             }

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import tools.jackson.databind.node.BooleanNode;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
@@ -57,12 +58,13 @@ record SearchRequest(
             throw Failure.invalid("[from] + [size] is " + ((long) from + size) + "; the limit is " + MAX_WINDOW);
         }
         JsonNode track = json.path("track_total_hits");
+        track = track.isValueNode() && track.asString("").equals("-1") ? BooleanNode.FALSE : track;
         int countUpTo = track.isBoolean()
                 ? (track.booleanValue() ? Integer.MAX_VALUE : 0)
                 : Json.count(json, "track_total_hits", DEFAULT_COUNT_UP_TO);
         List<SortOrder> sort = SortOrder.parse(mappings, json.path("sort"));
         AggregationParser parser = new AggregationParser(mappings);
-        List<Aggregation> aggregations = parser.parseWithin(json, 0);
+        List<Aggregation> aggregations = parser.parse(json);
         JsonNode queries = Plan.queriesOf(json, parser.filters());
         List<String> columns = Stream.concat(
                         parser.columns().stream(),
@@ -79,7 +81,7 @@ record SearchRequest(
                 aggregations,
                 false);
         return new SearchRequest(
-                search.from(Plan.of(mappings, queries, columns)),
+                search.withTop(search.top(), Math.min(from, search.top()), search.top()).from(Plan.of(mappings, queries, columns)),
                 mappings.stream().map(Mapping::name).toList(),
                 from,
                 !track.isBoolean() || track.booleanValue(),

@@ -181,7 +181,6 @@ class SearchingTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-13", failsWith = "as in OpenSearch")
     void aBoolOfOnlyExclusionsIgnoresItsMinimum() {
         Rig shop = new Rig(1, 1, 1).startAll();
         shop.append(Write.upsert("shop", "desk", "{\"in_stock\":true}"));
@@ -189,5 +188,44 @@ class SearchingTest {
         shop.refresh("shop");
         assertThat(shop.count("shop", """
                         {"bool": {"should": [], "must_not": [{"term": {"in_stock": false}}], "minimum_should_match": 1}}""")).as("as in OpenSearch").isOne();
+    }
+
+    private static Rig shopOf(String properties, String... products) {
+        Rig shop = new Rig(1, 1, 1).startAll();
+        shop.create("shop", properties.replace('\'', '"'));
+        for (int n = 0; n < products.length; n++) {
+            shop.append(Write.upsert("shop", "" + n, products[n].replace('\'', '"')));
+        }
+        shop.refresh("shop");
+        return shop;
+    }
+
+    private static JsonNode ask(Rig shop, String search) {
+        return shop.search("shop", search.replace('\'', '"'));
+    }
+
+    @Test
+    void whatFormsAndScriptsSendMeansWhatItDoesInOpenSearch() {
+        Rig shop = shopOf("{'stars':{'type':'long'}}", "{'stars':4,'title':'oak'}", "{'sale':false}", "{'sale':true}");
+
+        assertThat(ask(shop, "{'aggs':{'a':{'avg':{'field':'stars','missing':2.5}}}}").at("/aggregations/a/value").doubleValue())
+                .isEqualTo(3);
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':''}}}").at("/hits/hits")).isEmpty();
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^5','title^2']}}}").get("hits"))
+                .isEqualTo(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^2']}}}").get("hits"));
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['*^2']}}}").at("/hits/hits")).hasSize(1);
+        assertThat(ask(shop, "{'sort':['stars','_id'],'search_after':[9223372036854776000,'1']}").findValuesAsString("_id"))
+                .containsExactly("2");
+    }
+
+    @Test
+    void threeFacetsWithinEachOtherAreNotRefusedForTheirSpareBuckets() {
+        String values = IntStream.range(0, 45).mapToObj(n -> "'v" + n + "'").collect(Collectors.joining(",", "[", "]"));
+        Rig shop = shopOf("{'a':{'type':'keyword'}}", "{'a':" + values + "}");
+        String terms = "'aggs':{'t':{'terms':{'field':'a'}";
+
+        JsonNode reply = ask(shop, "{" + terms + "," + terms + "," + terms + "}}}}}}}");
+
+        assertThat(reply.get("aggregations").findValues("doc_count")).hasSize(1110);
     }
 }

@@ -60,6 +60,11 @@ final class Scoring implements Vocabulary {
         return statistics.frequency(term.field(), term.text());
     }
 
+    @Override
+    public long words(String field) {
+        return sizeOf(field).words();
+    }
+
     /** A BM25 score is proportional to the term's rarity. */
     @Override
     public float reweigh(Term term, long frequency) {

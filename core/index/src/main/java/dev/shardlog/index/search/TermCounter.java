@@ -84,6 +84,11 @@ final class TermCounter implements Vocabulary {
     }
 
     @Override
+    public long words(String field) {
+        return 0;
+    }
+
+    @Override
     public float reweigh(Term term, long frequency) {
         return 1;
     }

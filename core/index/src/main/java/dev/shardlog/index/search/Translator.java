@@ -166,7 +166,7 @@ public final class Translator {
                 onlyExcludes ? List.of(everything()) : translate(bool.filter(), false),
                 translate(bool.should(), scored),
                 translate(bool.mustNot(), false),
-                bool.minimumShould());
+                onlyExcludes ? 0 : bool.minimumShould());
     }
 
     private static Clause anyOf(List<Clause> clauses, int least) {
@@ -206,16 +206,21 @@ public final class Translator {
             terms.add(term(field.path(), word, scored));
             frequencies.add(scored ? vocabulary.frequency(terms.getLast()) : 0);
         }
+        // As in OpenSearch, it is no commoner than the sparsest field that has it has words.
+        long most = Long.MAX_VALUE;
+        for (Term term : terms) {
+            most = scored && vocabulary.frequency(term) > 0 ? Math.min(most, vocabulary.words(term.field())) : most;
+        }
         List<Clause> any = new ArrayList<>();
         for (int i = 0; i < terms.size(); i++) {
             Term term = terms.get(i);
             float factor = scored
                     ? vocabulary.reweigh(
                             term,
-                            frequencies.last()
+                            Math.min(most, frequencies.last()
                                     + frequencies
                                             .tailSet(vocabulary.frequency(term), false)
-                                            .size())
+                                            .size()))
                     : 1;
             any.add(termClause(term, match.fields().get(i).boost() * factor, scored));
         }

@@ -18,6 +18,9 @@ interface Vocabulary {
     /** How many documents have a term. Every term that gives a score must be asked about. */
     long frequency(Term term) throws IOException;
 
+    /** How many words all documents have in a field, one of whose terms has been asked about. */
+    long words(String field);
+
     /** The factor that makes a term score as if this many documents had it. */
     float reweigh(Term term, long frequency);
 

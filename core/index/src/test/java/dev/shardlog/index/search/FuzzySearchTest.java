@@ -57,7 +57,7 @@ class FuzzySearchTest {
                             random.nextBoolean());
                     Query query = new Query.Fuzzy(path, word, fuzziness);
                     Search search = Search.counting(List.of(new Search.Scope("shop", query, null, List.of())))
-                            .withTop(20, 0);
+                            .withTop(20, 0, 0);
 
                     IndexerMessages.Part found = find(alone, view, search);
                     assertThat(found.total())

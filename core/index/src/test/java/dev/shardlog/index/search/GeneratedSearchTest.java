@@ -79,7 +79,7 @@ class GeneratedSearchTest {
         Query phrase = new Query.Phrase("title", Analysis.STANDARD, "w0 w1", 0, new Query.None());
         Query any = new Query.Best(Collections.nCopies(400, phrase), 0);
         Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())))
-                .withTop(1, 0);
+                .withTop(1, 0, 0);
         Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
         Budget budget = new Budget(new SearchMemory(1 << 20).reserve(), 1 << 30);
         try (ChangingPartition partition = new ChangingPartition(1, 3000);
@@ -181,7 +181,7 @@ class GeneratedSearchTest {
                 new Query.Exact("tags", "k0"),
                 new Query.Exact("fresh", "k1"))) {
             Search search = Search.counting(List.of(new Search.Scope("shop", term, null, List.of())))
-                    .withTop(1, 1);
+                    .withTop(1, 0, 1);
             Statistics found = finder.survey(List.of(view), search, plenty());
             String field = Schema.scoped("shop", term.path());
             assertThat(found.frequency(field, term.term()))

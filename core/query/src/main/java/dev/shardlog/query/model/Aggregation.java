@@ -39,6 +39,15 @@ public record Aggregation(String name, Shape shape, List<Aggregation> children) 
             return order.getFirst().by() == Order.By.COUNT && order.getFirst().descending();
         }
 
+        boolean canAskForMore() {
+            return thoroughCandidates > candidates;
+        }
+
+        Terms withHalfTheSpares() {
+            return new Terms(
+                    column, missing, size, minDocuments, order, size + (candidates - size) / 2, thoroughCandidates);
+        }
+
         /** The order of buckets, as far as it is known without their children. */
         public Comparator<Bucket> roughOrder() {
             return comparing(order.stream()

@@ -177,7 +177,7 @@ public final class AggregationMerger {
                 ? results.stream().mapToLong(Partial::error).sum()
                 : 0;
         boolean settled = error == 0 || isSettled(terms, shown, sums, error);
-        improvable |= !settled && terms.thoroughCandidates() > terms.candidates();
+        improvable |= !settled && terms.canAskForMore();
         long all = results.stream().mapToLong(Partial::otherDocuments).sum()
                 + sums.values().stream().mapToLong(sum -> sum.documents).sum();
         json.put("doc_count_error_upper_bound", settled ? 0 : error);
@@ -278,7 +278,7 @@ public final class AggregationMerger {
             } else {
                 json.put(name, figure.of(summary));
                 if (summary.count() > 0 || metric.figure() != null) {
-                    metric.column().putReadable(json, name, (long) figure.of(summary));
+                    metric.column().putReadable(json, name, figure.of(summary));
                 }
             }
         }

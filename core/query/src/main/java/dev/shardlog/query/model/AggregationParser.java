@@ -24,6 +24,7 @@ public final class AggregationParser {
     private static final int MAX_DEPTH = 8;
     private static final int MAX_SPANS = 1000;
     private static final int THOROUGH_CANDIDATES = 20_000;
+    private static final int THINNINGS = 16;
     private static final int MOST_DECIMALS = 12;
     private static final BigInteger LEAST_LONG = BigInteger.valueOf(Long.MIN_VALUE);
     private static final BigInteger GREATEST_LONG = BigInteger.valueOf(Long.MAX_VALUE);
@@ -47,7 +48,45 @@ public final class AggregationParser {
         return columns;
     }
 
-    public List<Aggregation> parseWithin(JsonNode parent, int depth) {
+    /**
+     * Reads the aggregations of a search. Where {@code terms} within each other could pass the limit on buckets only by the spare
+     * ones that indexers return, they return fewer at first.
+     */
+    public List<Aggregation> parse(JsonNode search) {
+        List<Aggregation> parsed = parseWithin(search, 0);
+        for (int step = 0; step < THINNINGS && mostBuckets(parsed) * mappings.size() > Aggregation.MAX_BUCKETS; step++) {
+            parsed = thinned(parsed);
+        }
+        return parsed;
+    }
+
+    /** A histogram's are not known. */
+    private static double mostBuckets(List<Aggregation> aggregations) {
+        double buckets = 0;
+        for (Aggregation aggregation : aggregations) {
+            int own = switch (aggregation.shape()) {
+                case Aggregation.Terms terms -> terms.canAskForMore() ? terms.candidates() : terms.size();
+                case Aggregation.Ranges ranges -> ranges.spans().size();
+                case Aggregation.Histogram _, Aggregation.Filter _ -> 1;
+                case Aggregation.Metric _ -> 0;
+            };
+            buckets += own * (1 + mostBuckets(aggregation.children()));
+        }
+        return buckets;
+    }
+
+    private static List<Aggregation> thinned(List<Aggregation> aggregations) {
+        return aggregations.stream()
+                .map(each -> new Aggregation(
+                        each.name(),
+                        each.shape() instanceof Aggregation.Terms terms && terms.canAskForMore()
+                                ? terms.withHalfTheSpares()
+                                : each.shape(),
+                        thinned(each.children())))
+                .toList();
+    }
+
+    private List<Aggregation> parseWithin(JsonNode parent, int depth) {
         if (parent.has("aggs") && parent.has("aggregations")) {
             throw Failure.invalid("use [aggs] or [aggregations], not both");
         }
@@ -226,7 +265,9 @@ public final class AggregationParser {
     private Column columnOf(JsonNode body) {
         String path = Json.scalar("field", body.path("field"));
         columns.add(path);
-        return Column.find(mappings, path);
+        Column column = Column.find(mappings, path);
+        Column real = column.withFractions(mappings);
+        return !real.equals(column) && Json.number(body, "missing", 0) % 1 != 0 ? real : column;
     }
 
     private Column numbersOf(String kind, JsonNode body, boolean takesAnyNumber) {

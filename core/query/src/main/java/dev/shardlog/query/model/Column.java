@@ -80,6 +80,13 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
                 "[" + path + "] is a " + one.label() + " in one index and a " + other.label() + " in another");
     }
 
+    /** The same field as one of doubles, if it has whole numbers. */
+    Column withFractions(List<Mapping> mappings) {
+        return type != null && WHOLE.contains(type)
+                ? new Column(path, FieldType.DOUBLE, floatIn, mappings.stream().map(Mapping::index).toList())
+                : this;
+    }
+
     /** Whether its numbers have fractions. */
     public boolean isReal() {
         return type == FieldType.DOUBLE || type == FieldType.FLOAT;
@@ -124,5 +131,10 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
         } else if (type == FieldType.BOOLEAN) {
             json.put(name + "_as_string", String.valueOf(number != 0));
         }
+    }
+
+    /** The same for a figure. A mean of booleans is true unless it is 0. */
+    void putReadable(ObjectNode json, String name, double figure) {
+        putReadable(json, name, (long) (type == FieldType.BOOLEAN ? Math.signum(figure) : figure));
     }
 }

@@ -104,6 +104,14 @@ final class FieldQueries {
         if (field == null) {
             return new Query.None();
         }
+        if (field.type() == FieldType.BOOLEAN) {
+            // As in OpenSearch, a range of one value is that term, and scores like it.
+            int least = from == null ? 0 : (termOf(path, field, from).equals("true") ? 1 : 0) + (withFrom ? 0 : 1);
+            int most = to == null ? 1 : (termOf(path, field, to).equals("true") ? 1 : 0) - (withTo ? 0 : 1);
+            if (least == most) {
+                return anyOf(path, List.of(String.valueOf(least == 1)));
+            }
+        }
         if (!field.type().isNumeric()) {
             return new Query.TermRange(
                     path,
@@ -247,6 +255,10 @@ final class FieldQueries {
     private static String termOf(String path, Field field, String text) {
         if (text.length() > MAX_TERM_CHARS) {
             throw Failure.invalid("a term for [" + path + "] is longer than " + MAX_TERM_CHARS + " characters");
+        }
+        // Only in a document does no text mean false.
+        if (field.type() == FieldType.BOOLEAN && text.isEmpty()) {
+            throw Failure.invalid("[" + path + "] needs a boolean, not []");
         }
         return field.type() == FieldType.BOOLEAN ? String.valueOf(Values.truth(path, text)) : text;
     }

@@ -102,15 +102,15 @@ final class MatchParser {
     Query multiMatch(JsonNode options) {
         allow("multi_match", options, FOR_WORDS, "fields", "type", "tie_breaker", "slop");
         Type type = Json.choice(options, "type", Type.BEST_FIELDS);
-        List<String> patterns = Json.scalars("fields", options.path("fields"));
-        Match match = Match.parse(options, patterns.isEmpty() || patterns.contains("*"));
+        Map<String, Float> patterns = patternsOf(Json.scalars("fields", options.path("fields")));
+        Match match = Match.parse(options, patterns.containsKey("*"));
         if (match.fuzziness() != null && (type == Type.CROSS_FIELDS || type == Type.PHRASE)) {
             throw Failure.invalid("[fuzziness] is not supported with type [" + Json.label(type) + "]");
         }
         float tieBreaker = tieBreaker(options, type == Type.MOST_FIELDS ? 1 : 0);
         List<Query> any = new ArrayList<>();
         Map<Analysis, List<Query.Weighted>> blended = new EnumMap<>(Analysis.class);
-        boosts(patterns.isEmpty() ? List.of("*") : patterns).forEach((path, boost) -> {
+        boosts(patterns).forEach((path, boost) -> {
             Field field = path.equals("_id") ? null : fields.leaf(path);
             if (type == Type.CROSS_FIELDS && field != null && field.type() == FieldType.TEXT) {
                 blended.computeIfAbsent(match.analysisOf(field), analysis -> new ArrayList<>())
@@ -128,19 +128,28 @@ final class MatchParser {
         return new Query.Best(any, tieBreaker);
     }
 
-    /** Reads fields such as {@code title^3} and {@code attributes.*}. */
-    private Map<String, Float> boosts(List<String> patterns) {
-        Map<String, Float> boosts = new TreeMap<>();
-        for (String weighted : patterns) {
+    /** Reads fields such as {@code title^3} and {@code attributes.*}. Of one that is listed twice, the last boost stands. */
+    private Map<String, Float> patternsOf(List<String> listed) {
+        Map<String, Float> patterns = new TreeMap<>();
+        for (String weighted : listed.isEmpty() ? List.of("*") : listed) {
             int caret = weighted.indexOf('^');
-            String pattern = caret < 0 ? weighted : weighted.substring(0, caret);
-            float boost = caret < 0 ? 1 : boost(weighted.substring(caret + 1));
             fields.countClause();
+            patterns.put(
+                    caret < 0 ? weighted : weighted.substring(0, caret),
+                    caret < 0 ? 1 : boost(weighted.substring(caret + 1)));
+        }
+        return patterns;
+    }
+
+    /** A field that several patterns fit gets all their boosts. */
+    private Map<String, Float> boosts(Map<String, Float> patterns) {
+        Map<String, Float> boosts = new TreeMap<>();
+        patterns.forEach((pattern, boost) -> {
             for (String path : pattern.contains("*") ? fields.matching(pattern) : List.of(pattern)) {
                 fields.countClause();
                 boosts.merge(path, boost, (one, other) -> one * other);
             }
-        }
+        });
         return boosts;
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param countUpTo matches past this many need not be counted
  * @param source null for none
  * @param thorough whether {@code terms} aggregations should return far more buckets than are shown
- * @param sources how many of the first hits need their sources. The others' may be left empty
+ * @param firstSource the hits from this place on, and below {@code sources}, need their sources. The others' may be left empty
  * @param plan null if it was not parsed from a request
  */
 public record Search(
@@ -26,6 +26,7 @@ public record Search(
         @Nullable SourceFilter source,
         List<Aggregation> aggregations,
         boolean thorough,
+        int firstSource,
         int sources,
         @Nullable Plan plan) {
     /** With the sources of all its hits. */
@@ -39,7 +40,7 @@ public record Search(
             @Nullable SourceFilter source,
             List<Aggregation> aggregations,
             boolean thorough) {
-        this(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, top, null);
+        this(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, 0, top, null);
     }
 
     /**
@@ -75,22 +76,22 @@ public record Search(
                         || scope.unscored().anyMatch(query -> query.needsStatistics(false)));
     }
 
-    public Search withTop(int hits, int withSources) {
+    public Search withTop(int hits, int sourcesFrom, int sourcesBelow) {
         return new Search(
-                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, withSources, plan);
+                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, sourcesFrom, sourcesBelow, plan);
     }
 
     public Search from(Plan parsed) {
         return new Search(
-                scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, sources, parsed);
+                scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, firstSource, sources, parsed);
     }
 
     Search withScopes(List<Scope> others) {
         return new Search(
-                others, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, sources, plan);
+                others, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, firstSource, sources, plan);
     }
 
     public Search thoroughly() {
-        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, top, plan);
+        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, firstSource, top, plan);
     }
 }

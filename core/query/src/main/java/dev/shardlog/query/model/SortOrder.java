@@ -111,6 +111,13 @@ public record SortOrder(By by, Column column, boolean descending, boolean greate
         if (column.isReal() && text.matches("-?Infinity")) {
             return Key.ofReal(Double.parseDouble(text));
         }
+        // JavaScript rounds the value of a hit that has none to a double, which is just past a long.
+        if ((column.type() == FieldType.LONG || column.type() == FieldType.DATE)
+                && json.isNumber()
+                && !json.canConvertToLong()
+                && Math.abs(Values.decimal("search_after", text).doubleValue()) == 0x1p63) {
+            return Key.of(text.startsWith("-") ? Long.MIN_VALUE : Long.MAX_VALUE);
+        }
         return (column.type() == FieldType.BOOLEAN || column.type() == FieldType.DATE) && json.isNumber()
                 ? Key.of(Values.number("search_after", FieldType.LONG, text))
                 : column.parse(text);

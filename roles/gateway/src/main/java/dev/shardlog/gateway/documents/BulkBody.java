@@ -80,7 +80,11 @@ final class BulkBody {
     }
 
     private boolean isBlank() {
-        return start == end || (start + 1 == end && body[start] == '\r');
+        int at = start;
+        while (at < end && (body[at] == ' ' || body[at] == '\t' || body[at] == '\r')) {
+            at++;
+        }
+        return at == end;
     }
 
     private Action action(@Nullable String otherwise) {

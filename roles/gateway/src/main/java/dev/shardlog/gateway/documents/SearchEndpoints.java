@@ -106,6 +106,14 @@ public final class SearchEndpoints {
             }
             lines.add(Arrays.copyOfRange(body, start, end));
         }
+        // A blank header counts, so only a blank line that has no partner is passed over.
+        if (lines.size() % 2 != 0 && lines.size() <= 2 * MOST_SEARCHES) {
+            if (isBlank(lines.getLast())) {
+                lines.removeLast();
+            } else if (isBlank(lines.getFirst())) {
+                lines.removeFirst();
+            }
+        }
         if (lines.isEmpty() || lines.size() % 2 != 0) {
             throw Failure.invalid("_msearch takes 1 to " + MOST_SEARCHES
                     + " searches, each as a line for its header and a line for its body");
@@ -118,10 +126,14 @@ public final class SearchEndpoints {
                 .toList();
     }
 
+    private static boolean isBlank(byte[] line) {
+        return new String(line, UTF_8).isBlank();
+    }
+
     private static Item itemOf(ApiCall call, byte[] header, byte[] body) {
         String indexes = call.indexes();
         Map<String, String> parameters = new TreeMap<>(call.query());
-        JsonNode json = new String(header, UTF_8).isBlank()
+        JsonNode json = isBlank(header)
                 ? StrictJson.MAPPER.createObjectNode()
                 : StrictJson.readTree(header);
         for (Map.Entry<String, JsonNode> member : json.properties()) {
