@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.IntSummaryStatistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -15,6 +14,7 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

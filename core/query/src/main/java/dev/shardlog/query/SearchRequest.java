@@ -1,6 +1,5 @@
 package dev.shardlog.query;
 
-import tools.jackson.databind.node.BooleanNode;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
 import dev.shardlog.documents.writes.Conditions;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -81,7 +81,8 @@ record SearchRequest(
                 aggregations,
                 false);
         return new SearchRequest(
-                search.withTop(search.top(), Math.min(from, search.top()), search.top()).from(Plan.of(mappings, queries, columns)),
+                search.withTop(search.top(), Math.min(from, search.top()), search.top())
+                        .from(Plan.of(mappings, queries, columns)),
                 mappings.stream().map(Mapping::name).toList(),
                 from,
                 !track.isBoolean() || track.booleanValue(),

@@ -2,7 +2,6 @@ package dev.shardlog.indexer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.indexer.segments.SegmentMessages;
@@ -26,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Four copies of one partition, while a write arrives every 10 ms. Times are simulated. */
 class FollowingTest {

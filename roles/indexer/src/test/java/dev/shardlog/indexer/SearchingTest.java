@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
-import dev.shardlog.testkit.KnownBug;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,13 +207,21 @@ class SearchingTest {
     void whatFormsAndScriptsSendMeansWhatItDoesInOpenSearch() {
         Rig shop = shopOf("{'stars':{'type':'long'}}", "{'stars':4,'title':'oak'}", "{'sale':false}", "{'sale':true}");
 
-        assertThat(ask(shop, "{'aggs':{'a':{'avg':{'field':'stars','missing':2.5}}}}").at("/aggregations/a/value").doubleValue())
+        assertThat(ask(shop, "{'aggs':{'a':{'avg':{'field':'stars','missing':2.5}}}}")
+                        .at("/aggregations/a/value")
+                        .doubleValue())
                 .isEqualTo(3);
-        assertThat(ask(shop, "{'query':{'multi_match':{'query':''}}}").at("/hits/hits")).isEmpty();
-        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^5','title^2']}}}").get("hits"))
-                .isEqualTo(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^2']}}}").get("hits"));
-        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['*^2']}}}").at("/hits/hits")).hasSize(1);
-        assertThat(ask(shop, "{'sort':['stars','_id'],'search_after':[9223372036854776000,'1']}").findValuesAsString("_id"))
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':''}}}").at("/hits/hits"))
+                .isEmpty();
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^5','title^2']}}}")
+                        .get("hits"))
+                .isEqualTo(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['title^2']}}}")
+                        .get("hits"));
+        assertThat(ask(shop, "{'query':{'multi_match':{'query':'oak','fields':['*^2']}}}")
+                        .at("/hits/hits"))
+                .hasSize(1);
+        assertThat(ask(shop, "{'sort':['stars','_id'],'search_after':[9223372036854776000,'1']}")
+                        .findValuesAsString("_id"))
                 .containsExactly("2");
     }
 

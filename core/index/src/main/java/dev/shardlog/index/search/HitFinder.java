@@ -49,7 +49,9 @@ final class HitFinder {
         shares.subList(1, shares.size()).forEach(all::absorb);
         List<IndexerMessages.Hit> hits = new ArrayList<>();
         for (TopHits.Hit hit : all.hits()) {
-            hits.add(fetch(hit, hits.size() >= search.firstSource() && hits.size() < search.sources() ? search.source() : null));
+            hits.add(fetch(
+                    hit,
+                    hits.size() >= search.firstSource() && hits.size() < search.sources() ? search.source() : null));
         }
         // The best score need not be among the first hits of another order.
         float bestScore = search.trackScores() && !search.isBestFirst()

@@ -217,10 +217,12 @@ public final class Translator {
             float factor = scored
                     ? vocabulary.reweigh(
                             term,
-                            Math.min(most, frequencies.last()
-                                    + frequencies
-                                            .tailSet(vocabulary.frequency(term), false)
-                                            .size()))
+                            Math.min(
+                                    most,
+                                    frequencies.last()
+                                            + frequencies
+                                                    .tailSet(vocabulary.frequency(term), false)
+                                                    .size()))
                     : 1;
             any.add(termClause(term, match.fields().get(i).boost() * factor, scored));
         }

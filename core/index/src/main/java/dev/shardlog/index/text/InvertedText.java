@@ -1,13 +1,14 @@
 package dev.shardlog.index.text;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.ObjIntConsumer;
-import java.util.ArrayList;
-import java.util.List;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;

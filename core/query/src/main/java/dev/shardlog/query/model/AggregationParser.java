@@ -54,7 +54,9 @@ public final class AggregationParser {
      */
     public List<Aggregation> parse(JsonNode search) {
         List<Aggregation> parsed = parseWithin(search, 0);
-        for (int step = 0; step < THINNINGS && mostBuckets(parsed) * mappings.size() > Aggregation.MAX_BUCKETS; step++) {
+        for (int step = 0;
+                step < THINNINGS && mostBuckets(parsed) * mappings.size() > Aggregation.MAX_BUCKETS;
+                step++) {
             parsed = thinned(parsed);
         }
         return parsed;

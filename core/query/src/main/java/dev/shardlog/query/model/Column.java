@@ -83,7 +83,11 @@ public record Column(String path, @Nullable FieldType type, List<String> floatIn
     /** The same field as one of doubles, if it has whole numbers. */
     Column withFractions(List<Mapping> mappings) {
         return type != null && WHOLE.contains(type)
-                ? new Column(path, FieldType.DOUBLE, floatIn, mappings.stream().map(Mapping::index).toList())
+                ? new Column(
+                        path,
+                        FieldType.DOUBLE,
+                        floatIn,
+                        mappings.stream().map(Mapping::index).toList())
                 : this;
     }
 

@@ -78,20 +78,54 @@ public record Search(
 
     public Search withTop(int hits, int sourcesFrom, int sourcesBelow) {
         return new Search(
-                scopes, sort, after, hits, countUpTo, trackScores, source, aggregations, thorough, sourcesFrom, sourcesBelow, plan);
+                scopes,
+                sort,
+                after,
+                hits,
+                countUpTo,
+                trackScores,
+                source,
+                aggregations,
+                thorough,
+                sourcesFrom,
+                sourcesBelow,
+                plan);
     }
 
     public Search from(Plan parsed) {
         return new Search(
-                scopes, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, firstSource, sources, parsed);
+                scopes,
+                sort,
+                after,
+                top,
+                countUpTo,
+                trackScores,
+                source,
+                aggregations,
+                thorough,
+                firstSource,
+                sources,
+                parsed);
     }
 
     Search withScopes(List<Scope> others) {
         return new Search(
-                others, sort, after, top, countUpTo, trackScores, source, aggregations, thorough, firstSource, sources, plan);
+                others,
+                sort,
+                after,
+                top,
+                countUpTo,
+                trackScores,
+                source,
+                aggregations,
+                thorough,
+                firstSource,
+                sources,
+                plan);
     }
 
     public Search thoroughly() {
-        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, firstSource, top, plan);
+        return new Search(
+                scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, firstSource, top, plan);
     }
 }

@@ -133,9 +133,7 @@ public final class SearchEndpoints {
     private static Item itemOf(ApiCall call, byte[] header, byte[] body) {
         String indexes = call.indexes();
         Map<String, String> parameters = new TreeMap<>(call.query());
-        JsonNode json = isBlank(header)
-                ? StrictJson.MAPPER.createObjectNode()
-                : StrictJson.readTree(header);
+        JsonNode json = isBlank(header) ? StrictJson.MAPPER.createObjectNode() : StrictJson.readTree(header);
         for (Map.Entry<String, JsonNode> member : json.properties()) {
             List<JsonNode> values = member.getValue().isArray()
                     ? member.getValue().valueStream().toList()
