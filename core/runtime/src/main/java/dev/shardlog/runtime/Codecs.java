@@ -26,6 +26,9 @@ public final class Codecs {
     /** Reading a number takes time that grows with the square of its length. */
     public static final int NUMBER_DIGITS = 1_000;
 
+    /** More than the largest document has, or as many acks as one request gets. */
+    public static final int TREE_TOKENS = 1_250_000;
+
     private Codecs() {}
 
     /** Reads UTF-8 only. Of a name that occurs twice in an object, the last counts. */
@@ -37,6 +40,14 @@ public final class Codecs {
     public static JsonFactory strictJson(int depth) {
         return jsonBuilder(depth)
                 .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .build();
+    }
+
+    /** Like {@link #strictJson}, for what is read as a tree, which takes up to 70 bytes for each token however short. */
+    public static JsonFactory strictJsonForTrees(int depth) {
+        return jsonBuilder(depth)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .streamReadConstraints(limits(depth).maxTokenCount(TREE_TOKENS).build())
                 .build();
     }
 

@@ -1,5 +1,7 @@
 package dev.shardlog.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import dev.shardlog.query.model.SearchMemory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -182,6 +184,26 @@ class ActionsTest {
                             .isPresent())
                     .as(accepted)
                     .isEqualTo(accepted.equals("gzip") || accepted.startsWith("br"));
+        }
+    }
+
+    @Test
+    void bulksOfManySmallActionsTakeTurnsAtTheMemory() {
+        try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(1 << 20))) {
+            String bulk = "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000);
+            small.change(cluster -> cluster.holdAppends = true);
+            CompletableFuture<Served.Answer> first = small.start(
+                    "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
+            while (small.look(cluster -> cluster.heldAppends.isEmpty())) {
+                assertThat(first).isNotDone();
+            }
+            small.change(cluster -> cluster.holdAppends = false);
+
+            small.send("POST", "/things/_bulk", bulk).isRefusal(429, "fill the memory");
+
+            small.change(cluster -> cluster.heldAppends.forEach(Runnable::run));
+            assertThat(first.join().status()).isEqualTo(200);
+            assertThat(small.send("POST", "/things/_bulk", bulk).status()).isEqualTo(200);
         }
     }
 }

@@ -88,7 +88,6 @@ class SearchMemoryTest {
     }
 
     @Test
-    @KnownBug(id = "crash-6", failsWith = "a list of patterns is refused")
     void aListOfPatternsHasALimit() {
         rig.startAll().create("shop", "{}");
         String patterns = joined(100_000, n -> "s*" + n);

@@ -1,5 +1,7 @@
 package dev.shardlog.documents.mapping;
 
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.ClusterState;
@@ -48,6 +50,11 @@ public final class Names {
 
     /** @param writable {@code is_write_index}, if that was given */
     public record Target(String index, @Nullable Boolean writable) {}
+
+    private static final int MOST_IN_LIST = 4096;
+
+    /** Each is tried on every name, on the loop. */
+    private static final int MOST_PATTERNS = 128;
 
     private Names() {}
 
@@ -158,13 +165,18 @@ public final class Names {
     /** A plain name that is no alias is returned whether or not it exists. */
     public static NavigableSet<String> indexes(ClusterState state, String expression) {
         NavigableSet<String> indexes = new TreeSet<>();
-        for (String part : parts(expression)) {
+        List<String> patterns = new ArrayList<>();
+        for (String part : new LinkedHashSet<>(parts(expression))) {
             if (part.contains("*")) {
-                all(state).stream()
-                        .filter(name -> matches(part, name) && (isIndex(state, name) || isAlias(state, name)))
-                        .forEach(name -> indexes.addAll(behind(state, name)));
+                patterns.add(part);
             } else {
                 indexes.addAll(behind(state, part));
+            }
+        }
+        for (String name : patterns.isEmpty() ? List.<String>of() : all(state)) {
+            if (patterns.stream().anyMatch(pattern -> matches(pattern, name))
+                    && (isIndex(state, name) || isAlias(state, name))) {
+                indexes.addAll(behind(state, name));
             }
         }
         return indexes;
@@ -172,7 +184,11 @@ public final class Names {
 
     /** The names and patterns of a list, checked. */
     public static List<String> parts(String expression) {
-        List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", -1));
+        List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", MOST_IN_LIST + 1));
+        if (parts.size() > MOST_IN_LIST || parts.stream().filter(part -> part.contains("*")).count() > MOST_PATTERNS) {
+            throw Failure.invalid("a list of indexes may have at most " + MOST_IN_LIST + " names, of which "
+                    + MOST_PATTERNS + " may be patterns");
+        }
         parts.forEach(part -> WriteRules.checkIndex(part.replace('*', 'x')));
         return parts;
     }

@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Json {
     private static final int MAX_DEPTH = 64;
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    private static final JsonMapper MAPPER = Codecs.mapper(Codecs.strictJson(MAX_DEPTH))
+    private static final JsonMapper MAPPER = Codecs.mapper(Codecs.strictJsonForTrees(MAX_DEPTH))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
 

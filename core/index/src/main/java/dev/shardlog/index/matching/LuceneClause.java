@@ -119,6 +119,8 @@ public record LuceneClause(Query query, Function<LeafReader, IndexSearcher> sear
             enter(window);
             Window unasked = window.spare().set(window);
             unasked.remove(asked);
+            // As a list it would take 32 times as much, in each of up to a thousand clauses.
+            var _ = asked.words();
             asked.add(unasked);
             int[] docs = unasked.docs();
             int size = unasked.size();

@@ -351,6 +351,7 @@ public final class Translator {
     }
 
     private Clause lucene(org.apache.lucene.search.Query query) {
+        budget.borrow(2L * Math.min(Window.MOST_DOCS, largestSegment) / Byte.SIZE);
         return new LuceneClause(query, vocabulary::searcherOf, 0);
     }
 

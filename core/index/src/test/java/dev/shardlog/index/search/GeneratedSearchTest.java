@@ -90,6 +90,20 @@ class GeneratedSearchTest {
         }
     }
 
+    @Test
+    void theWindowsOfManyClausesOfIdsCountAgainstTheMemory() throws IOException {
+        Query any = new Query.Best(Collections.nCopies(1000, new Query.Ids(List.of("1"))), 0);
+        Search search = Search.counting(List.of(new Search.Scope("shop", any, null, List.of())));
+        Finder finder = new Finder(new SegmentWorkers(task -> {}, 1, 1), 1 << 30);
+        Budget budget = new Budget(new SearchMemory(1 << 16).reserve(), 1 << 30);
+        try (ChangingPartition partition = new ChangingPartition(1, 3000);
+                View view = partition.acquire().view()) {
+            assertThatThrownBy(() -> finder.search(List.of(view), search, null, budget))
+                    .isInstanceOfSatisfying(
+                            Failure.class, failure -> assertThat(failure.kind()).isEqualTo(Failure.Kind.TOO_LARGE));
+        }
+    }
+
     private static boolean write(ChangingPartition partition) throws IOException {
         for (int step = 0; step < STEPS_PER_SEARCH; step++) {
             partition.step();

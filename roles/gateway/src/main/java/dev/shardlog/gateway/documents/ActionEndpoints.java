@@ -1,5 +1,8 @@
 package dev.shardlog.gateway.documents;
 
+import java.util.function.IntSupplier;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.MemoryQueue;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -41,6 +44,12 @@ public final class ActionEndpoints {
 
     private static final int ITEM_BYTES = 200;
 
+    /** From its parsing to its answer, an action takes about a kilobyte beside its document, and most have two lines. */
+    private static final int HEAP_PER_LINE = 640;
+
+    private static final int LEAST_ACK_BYTES = 25;
+
+    private final MemoryQueue actions;
     private final Loop loop;
     private final Metadata metadata;
     private final DocumentClient documents;
@@ -51,6 +60,7 @@ public final class ActionEndpoints {
     public ActionEndpoints(
             Loop loop, Metadata metadata, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
+        this.actions = new MemoryQueue(loop, 2 * documents.memory().mostForOne());
         this.metadata = metadata;
         this.documents = documents;
         this.writer = new ActionWriter(loop, metadata::nowMicros, cluster, documents, offload);
@@ -113,11 +123,24 @@ public final class ActionEndpoints {
 
     private CompletableFuture<Reply> bulk(ApiCall call) {
         long startNs = loop.nowNs();
-        return write(
+        return withRoomFor(() -> BulkBody.lines(call.body()), call, () -> write(
                 call,
                 () -> BulkBody.parse(call.body(), call.optional("index")),
                 (items, context) ->
-                        DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs)));
+                        DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))));
+    }
+
+    /** The bytes of a body say little of what its parts take, if they are many and small. */
+    private CompletableFuture<Reply> withRoomFor(
+            IntSupplier lines, ApiCall call, Supplier<CompletableFuture<Reply>> answer) {
+        return offload.run(call.body().length / 16, lines::getAsInt).thenCompose(count -> {
+            MemoryQueue.Grant room = actions.tryTake((long) HEAP_PER_LINE * Math.min(count, 2 * Limits.REQUEST_WRITES));
+            if (room == null) {
+                throw new Failure(
+                        Failure.Kind.OVERLOADED, "other requests' writes fill the memory that this node has for them");
+            }
+            return Done.now().thenCompose(ready -> answer.get()).whenComplete((reply, error) -> room.release());
+        });
     }
 
     /** An update that returns its document is a read as well. */
@@ -130,6 +153,10 @@ public final class ActionEndpoints {
 
     /** Tells a producer, which hears only that its writes are durable, which of them were not applied. */
     private CompletableFuture<Reply> rejections(ApiCall call) {
+        return withRoomFor(() -> call.body().length / LEAST_ACK_BYTES, call, () -> findRejections(call));
+    }
+
+    private CompletableFuture<Reply> findRejections(ApiCall call) {
         return offload.run(call.body().length, () -> acksOf(call.body()))
                 .thenCompose(documents::outcomes)
                 .thenApply(outcomes -> Replies.ok(new Rejections(

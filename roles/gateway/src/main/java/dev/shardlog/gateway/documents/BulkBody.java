@@ -65,6 +65,14 @@ final class BulkBody {
         return actions;
     }
 
+    static int lines(byte[] body) {
+        int lines = 0;
+        for (byte each : body) {
+            lines += each == '\n' ? 1 : 0;
+        }
+        return lines;
+    }
+
     private boolean next() {
         start = end + 1;
         if (start == body.length) {

@@ -1,5 +1,10 @@
 package dev.shardlog.gateway.http;
 
+import tools.jackson.core.filter.FilteringGeneratorDelegate;
+import tools.jackson.core.filter.TokenFilter;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Failure;
@@ -59,35 +64,51 @@ record FilterPath(List<Pattern> includes, List<Pattern> excludes) {
         return filter;
     }
 
+    /** It copies token by token, since a tree of a large answer takes up to thirty times its bytes. */
     byte[] apply(byte[] json) {
-        JsonNode kept = keep(ApiJson.MAPPER.readTree(json), includes, includes.isEmpty(), excludes);
-        return ApiJson.encode(kept != null ? kept : Map.of());
+        ByteArrayOutputStream kept = new ByteArrayOutputStream();
+        try (JsonParser in = ApiJson.MAPPER.createParser(json);
+                JsonGenerator out = new FilteringGeneratorDelegate(
+                        ApiJson.MAPPER.createGenerator(kept),
+                        Level.of(includes, includes.isEmpty(), excludes),
+                        TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH,
+                        true)) {
+            while (in.nextToken() != null) {
+                Replies.copyToken(in, out);
+            }
+        }
+        return kept.size() > 0 ? kept.toByteArray() : ApiJson.encode(Map.of());
     }
 
-    /** Null if nothing of the value is left. */
-    private static @Nullable JsonNode keep(
-            JsonNode value, Collection<Pattern> includes, boolean included, Collection<Pattern> excludes) {
-        if (included ? excludes.isEmpty() || !value.isContainer() : includes.isEmpty() || !value.isContainer()) {
-            return included ? value : null;
+    /** What is left to match within one value. A container of which nothing is left is dropped. */
+    private static final class Level extends TokenFilter {
+        private final Collection<Pattern> includes;
+        private final boolean included;
+        private final Collection<Pattern> excludes;
+
+        private Level(Collection<Pattern> includes, boolean included, Collection<Pattern> excludes) {
+            this.includes = includes;
+            this.included = included;
+            this.excludes = excludes;
         }
-        if (value.isArray()) {
-            ArrayNode kept = ApiJson.MAPPER.createArrayNode();
-            value.valueStream()
-                    .map(element -> keep(element, includes, included, excludes))
-                    .filter(Objects::nonNull)
-                    .forEach(kept::add);
-            return kept.isEmpty() ? null : kept;
+
+        static TokenFilter of(Collection<Pattern> includes, boolean included, Collection<Pattern> excludes) {
+            return included && excludes.isEmpty() ? INCLUDE_ALL : new Level(includes, included, excludes);
         }
-        ObjectNode kept = ApiJson.MAPPER.createObjectNode();
-        value.forEachEntry((name, member) -> {
+
+        @Override
+        public @Nullable TokenFilter includeProperty(String name) {
             Set<Pattern> wanted = step(included ? List.of() : includes, name);
             Set<Pattern> unwanted = step(excludes, name);
-            JsonNode left = isMatch(unwanted) ? null : keep(member, wanted, included || isMatch(wanted), unwanted);
-            if (left != null) {
-                kept.set(name, left);
-            }
-        });
-        return kept.isEmpty() ? null : kept;
+            return isMatch(unwanted) || (!included && wanted.isEmpty())
+                    ? null
+                    : of(wanted, included || isMatch(wanted), unwanted);
+        }
+
+        @Override
+        protected boolean _includeScalar() {
+            return included;
+        }
     }
 
     private static Set<Pattern> step(Collection<Pattern> patterns, String name) {

@@ -14,6 +14,7 @@ import tools.jackson.core.JsonParser;
 
 /** Builds answers. */
 public final class Replies {
+    private static final int MOST_INDENTED_BYTES = 16 << 20;
     private static final String JSON = "application/json; charset=UTF-8";
 
     private Replies() {}
@@ -57,7 +58,7 @@ public final class Replies {
                 : new Reply(reply.status(), reply.headers(), filter.apply(reply.body()));
     }
 
-    /** The same answer, laid out for people. */
+    /** The same answer, laid out for people, unless that would make it larger than they read. Deep documents grow twenty times. */
     public static Reply indented(Reply reply) {
         if (!JSON.equals(reply.headers().get("Content-Type"))) {
             return reply;
@@ -67,14 +68,22 @@ public final class Replies {
                 JsonGenerator out =
                         ApiJson.MAPPER.writerWithDefaultPrettyPrinter().createGenerator(body)) {
             while (in.nextToken() != null) {
-                if (in.currentToken().isNumeric()) {
-                    out.writeNumber(in.getString());
-                } else {
-                    out.copyCurrentEvent(in);
+                copyToken(in, out);
+                if (body.size() > MOST_INDENTED_BYTES) {
+                    return reply;
                 }
             }
         }
         body.write('\n');
         return new Reply(reply.status(), reply.headers(), body.toByteArray());
+    }
+
+    /** A number keeps its spelling. */
+    static void copyToken(JsonParser in, JsonGenerator out) {
+        if (in.currentToken().isNumeric()) {
+            out.writeNumber(in.getString());
+        } else {
+            out.copyCurrentEvent(in);
+        }
     }
 }

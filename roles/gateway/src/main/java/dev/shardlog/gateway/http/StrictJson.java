@@ -22,6 +22,8 @@ public final class StrictJson {
     public static final JsonMapper MAPPER =
             Codecs.mapper(Codecs.strictJson(Codecs.DEPTH)).build();
 
+    private static final JsonMapper TREES = Codecs.mapper(Codecs.strictJsonForTrees(Codecs.DEPTH)).build();
+
     private StrictJson() {}
 
     /** Runs {@code reader} with the parser on the start of the object, which it must read to its end. */
@@ -32,12 +34,17 @@ public final class StrictJson {
 
     /** The whole of one object. */
     public static JsonNode readTree(byte[] json) {
-        return readObject(json, JsonParser::readValueAsTree);
+        checkUtf8(json);
+        return read(TREES, json, 0, json.length, JsonParser::readValueAsTree);
     }
 
     /** Like {@link #readObject}, for part of some bytes that have passed {@link #checkUtf8}. */
     public static <T> T readUtf8Object(byte[] json, int offset, int length, Function<JsonParser, T> reader) {
-        try (JsonParser parser = MAPPER.createParser(json, offset, length)) {
+        return read(MAPPER, json, offset, length, reader);
+    }
+
+    private static <T> T read(JsonMapper mapper, byte[] json, int offset, int length, Function<JsonParser, T> reader) {
+        try (JsonParser parser = mapper.createParser(json, offset, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw Failure.invalid("the body must be a JSON object");
             }
