@@ -1,12 +1,11 @@
 package dev.shardlog.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import dev.shardlog.query.model.SearchMemory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.runtime.Failure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;

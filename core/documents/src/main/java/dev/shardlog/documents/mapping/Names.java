@@ -1,7 +1,5 @@
 package dev.shardlog.documents.mapping;
 
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.cluster.ClusterState;
@@ -10,7 +8,9 @@ import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.WriteRules;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Wire;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -185,7 +185,8 @@ public final class Names {
     /** The names and patterns of a list, checked. */
     public static List<String> parts(String expression) {
         List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", MOST_IN_LIST + 1));
-        if (parts.size() > MOST_IN_LIST || parts.stream().filter(part -> part.contains("*")).count() > MOST_PATTERNS) {
+        if (parts.size() > MOST_IN_LIST
+                || parts.stream().filter(part -> part.contains("*")).count() > MOST_PATTERNS) {
             throw Failure.invalid("a list of indexes may have at most " + MOST_IN_LIST + " names, of which "
                     + MOST_PATTERNS + " may be patterns");
         }

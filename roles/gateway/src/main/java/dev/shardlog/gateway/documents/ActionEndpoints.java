@@ -1,8 +1,5 @@
 package dev.shardlog.gateway.documents;
 
-import java.util.function.IntSupplier;
-import dev.shardlog.runtime.Done;
-import dev.shardlog.runtime.MemoryQueue;
 import static dev.shardlog.gateway.http.Permission.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,8 +17,10 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.DocumentClient;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Principal.Right;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,11 +123,14 @@ public final class ActionEndpoints {
 
     private CompletableFuture<Reply> bulk(ApiCall call) {
         long startNs = loop.nowNs();
-        return withRoomFor(() -> BulkBody.lines(call.body()), call, () -> write(
+        return withRoomFor(
+                () -> BulkBody.lines(call.body()),
                 call,
-                () -> BulkBody.parse(call.body(), call.optional("index")),
-                (items, context) ->
-                        DocumentJson.bulk(items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))));
+                () -> write(
+                        call,
+                        () -> BulkBody.parse(call.body(), call.optional("index")),
+                        (items, context) -> DocumentJson.bulk(
+                                items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))));
     }
 
     /** The bytes of a body say little of what its parts take, if they are many and small. */

@@ -1,24 +1,20 @@
 package dev.shardlog.gateway.http;
 
-import tools.jackson.core.filter.FilteringGeneratorDelegate;
-import tools.jackson.core.filter.TokenFilter;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonGenerator;
-import java.io.ByteArrayOutputStream;
 import dev.shardlog.client.api.ApiJson;
 import dev.shardlog.documents.mapping.Names;
 import dev.shardlog.runtime.Failure;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.filter.FilteringGeneratorDelegate;
+import tools.jackson.core.filter.TokenFilter;
 
 /**
  * The {@code filter_path} parameter: dotted paths to keep, or to drop if they start with {@code -}. A {@code *} stands

@@ -22,7 +22,8 @@ public final class StrictJson {
     public static final JsonMapper MAPPER =
             Codecs.mapper(Codecs.strictJson(Codecs.DEPTH)).build();
 
-    private static final JsonMapper TREES = Codecs.mapper(Codecs.strictJsonForTrees(Codecs.DEPTH)).build();
+    private static final JsonMapper TREES =
+            Codecs.mapper(Codecs.strictJsonForTrees(Codecs.DEPTH)).build();
 
     private StrictJson() {}
 

@@ -29,7 +29,9 @@ class LargeJsonTest {
                 "e.f | {}"
             })
     void aFilterKeepsWhatItNames(String paths, String kept) {
-        byte[] json = "{'a':[{'b':1.50,'c':[]},{'b':null},7],'d':{},'e':'x'}".replace('\'', '"').getBytes(UTF_8);
+        byte[] json = "{'a':[{'b':1.50,'c':[]},{'b':null},7],'d':{},'e':'x'}"
+                .replace('\'', '"')
+                .getBytes(UTF_8);
         assertThat(new String(FilterPath.parse(paths).apply(json), UTF_8)).isEqualTo(kept.replace('\'', '"'));
     }
 
@@ -48,7 +50,8 @@ class LargeJsonTest {
 
     @Test
     void anAnswerThatIndentingWouldMakeHugeStaysAsItIs() {
-        byte[] json = ("{\"b\":".repeat(19) + "[" + "{\"a\":1},".repeat(300_000) + "1]" + "}".repeat(19)).getBytes(UTF_8);
+        byte[] json =
+                ("{\"b\":".repeat(19) + "[" + "{\"a\":1},".repeat(300_000) + "1]" + "}".repeat(19)).getBytes(UTF_8);
         assertThat(Replies.indented(Replies.json(200, json)).body().length).isEqualTo(json.length);
     }
 
