@@ -1,0 +1,24 @@
+# wrong-13: undeclared differences from OpenSearch
+
+**Found by** the testers of search, reports and clients, which are models.
+
+| Difference | Cause, and fix |
+|---|---|
+| Only `must_not`, with a minimum | The minimum applied to no clauses. It is ignored |
+| `missing: 2.5` | It was cut to the field's type. The field is read as doubles |
+| An empty search box | No text was `false`, as in a document. In a query it is no boolean |
+| Fuzzy scores after a keyword is cleared | Estimates: see wrong-17 |
+| A field listed twice, and `*^2` | Boosts were multiplied, and the pattern was not seen as lenient |
+| `cross_fields` on sparse fields | OpenSearch caps a word's frequency by the sparsest field's words |
+| A `range` of one boolean, `avg_as_string`, `_source=false` with includes | Each follows OpenSearch |
+| Three `terms` within each other | Spare buckets passed the limit. Indexers return fewer at first where they could |
+| A late page | Every earlier hit came with its source. Only those around the page do |
+| A rounded `search_after`, `track_total_hits: -1`, blank lines in `_bulk` and `_msearch` | They are taken |
+
+`-0.0`, the words of `stats` on a boolean, names of time zones and `-` in a list of indexes are declared in the manual instead.
+
+**Tests.** The last section of `edges.txt`, which is compared with OpenSearch 3.5; three in `SearchingTest`; `LatePagesTest`. The rounded `search_after` and the nested facets were not compared with OpenSearch.
+
+**Cost.** A late page can take another round. Nested facets go to the thorough round more often. Not measured.
+
+**Left.** `PUT /ALIAS/_mapping` on several indexes was reported as refused, and not looked at.
