@@ -57,6 +57,7 @@ class CheckedBucketTest {
     private final SimBucket wrong = new SimBucket(world);
     private final List<Registry.Linked> stored = new ArrayList<>();
     private final Map<String, SimNode> running = new TreeMap<>();
+    private boolean metadataIsDown;
     private Flaw flaw = Flaw.NONE;
     private Optional<String> recorded = Optional.empty();
 
@@ -68,6 +69,9 @@ class CheckedBucketTest {
 
         @Override
         public CompletableFuture<String> replace(@Nullable String old, String value) {
+            if (metadataIsDown) {
+                return failedFuture(Failure.unknown("the metadata did not answer"));
+            }
             recorded =
                     Optional.of(recorded.filter(present -> !present.equals(old)).orElse(value));
             return completedFuture(recorded.orElseThrow());
@@ -177,6 +181,20 @@ class CheckedBucketTest {
 
         putData(idle, 2);
         assertThat(problemsAfter(30, "idle")).isEmpty();
+    }
+
+    @Test
+    void aFirstWriteDoesNotWaitForAbsentMetadataAndTheLabelIsRenewedLater() {
+        putData(start("one", right), 1);
+        stop("one");
+        Optional<String> first = recorded;
+        metadataIsDown = true;
+        putData(start("two", right), 2);
+        assertThat(recorded).isEqualTo(first);
+
+        metadataIsDown = false;
+        assertThat(problemsAfter(3, "two")).isEmpty();
+        assertThat(recorded).isNotEqualTo(first);
     }
 
     @Test

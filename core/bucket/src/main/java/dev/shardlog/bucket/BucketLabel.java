@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * different buckets only one wins. The id is in the key, so damage to the object's bytes does not matter. The key sorts
  * before all others, so whatever empties a bucket in the order of a listing takes the label first.
  *
- * <p>A copy of the bucket has the label too. So before the first data of a run counts as stored, it {@linkplain #renew renews} the
+ * <p>A copy of the bucket has the label too. So with its first data, a run {@linkplain #renew renews} the
  * label, and every copy that was made before that run is a wrong bucket from then on.
  */
 final class BucketLabel {

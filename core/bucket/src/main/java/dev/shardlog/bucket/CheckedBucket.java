@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * finds is only reported: a bucket that refuses deletes still serves reads.
  *
  * <p>A copy has the label too. So a run also starts only if its {@link ProvedEndpoints} and its {@link BucketSharers} see
- * the same objects, and no put of data succeeds before the label has been renewed.
+ * the same objects, and its first put of data renews the label.
  */
 public final class CheckedBucket implements Bucket {
     private static final Logger LOG = LoggerFactory.getLogger(CheckedBucket.class);
@@ -111,14 +111,18 @@ public final class CheckedBucket implements Bucket {
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
         return ifProved(() -> key.startsWith(use.dataPrefix())
-                ? store.put(key, contents).thenCombine(renewLabelOnce(), (stored, renewed) -> stored)
+                ? store.put(key, contents).thenCombine(renewLabelOnce(), (stored, waited) -> stored).thenCompose(stored -> ifProved(Done::now))
                 : store.put(key, contents));
     }
 
+    /** Slow metadata must delay no write, so this completes after a moment in any case, while the renewal goes on. */
     private CompletableFuture<Done> renewLabelOnce() {
-        if (renewal == null || renewal.isCompletedExceptionally()) {
-            renewal = orRetryLater(label.renew()
-                    .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE)));
+        if (renewal == null) {
+            CompletableFuture<Done> waited = new CompletableFuture<>();
+            renewal = waited;
+            CompletableFuture<Done> renewed = loop.retry(FAULTY_PERIOD, () -> true, () -> orRetryLater(label.renew()
+                    .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE))));
+            loop.after(loop.within(loop.timings().metadataHedge(), "renewing the label", renewed), () -> waited.complete(Done.DONE));
         }
         return renewal;
     }
