@@ -111,7 +111,9 @@ public final class CheckedBucket implements Bucket {
     @Override
     public CompletableFuture<Done> put(String key, byte[] contents) {
         return ifProved(() -> key.startsWith(use.dataPrefix())
-                ? store.put(key, contents).thenCombine(renewLabelOnce(), (stored, waited) -> stored).thenCompose(stored -> ifProved(Done::now))
+                ? store.put(key, contents)
+                        .thenCombine(renewLabelOnce(), (stored, waited) -> stored)
+                        .thenCompose(stored -> ifProved(Done::now))
                 : store.put(key, contents));
     }
 
@@ -120,9 +122,14 @@ public final class CheckedBucket implements Bucket {
         if (renewal == null) {
             CompletableFuture<Done> waited = new CompletableFuture<>();
             renewal = waited;
-            CompletableFuture<Done> renewed = loop.retry(FAULTY_PERIOD, () -> true, () -> orRetryLater(label.renew()
-                    .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE))));
-            loop.after(loop.within(loop.timings().metadataHedge(), "renewing the label", renewed), () -> waited.complete(Done.DONE));
+            CompletableFuture<Done> renewed = loop.retry(
+                    FAULTY_PERIOD,
+                    () -> true,
+                    () -> orRetryLater(label.renew()
+                            .thenCompose(own -> own ? Done.now() : verifyLabel().thenApply(key -> Done.DONE))));
+            loop.after(
+                    loop.within(loop.timings().metadataHedge(), "renewing the label", renewed),
+                    () -> waited.complete(Done.DONE));
         }
         return renewal;
     }
