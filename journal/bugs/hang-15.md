@@ -4,6 +4,6 @@
 
 **Cause.** `Fallback` gave up its verdict on a backend only after good probes, which one with no servers never passes.
 
-**Fix.** It forgets a backend that has no server left, and that no shard uses.
+**Fix.** It forgets a backend that has fewer servers left than its quorum, and that no shard uses. The first fix asked for none left, and a new tester kept one broker.
 
 **Test.** `RemovalsTest.aBackendThatDiedAndWasRemovedIsNoLongerWaitedFor`. **Cost.** None.

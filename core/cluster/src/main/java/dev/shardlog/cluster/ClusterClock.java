@@ -167,13 +167,14 @@ public final class ClusterClock {
         private boolean includesOwn;
         private int open = 1;
 
+        /** The state may have this node on a host that it has left, so its own clock has no vote among hosts. */
         Round(Map<String, Member> members) {
-            this.sources = sources(members.values());
             this.spansHosts = spansHosts(members.values());
-            Member own = members.get(self);
-            if (own != null) {
-                byHost.put(hostOf(own), ownOffset());
-            }
+            this.sources = sources(members.values()).stream()
+                    .filter(source -> !spansHosts
+                            || medianMicros != UNSET
+                            || !source.name().equals(self))
+                    .toList();
         }
 
         void begin() {

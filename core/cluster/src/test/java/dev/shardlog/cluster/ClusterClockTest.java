@@ -45,7 +45,7 @@ class ClusterClockTest {
     }
 
     /**
-     * Starts a node on host b, while c is down and the clock of a is wrong, and returns by how much its time is off.
+     * Starts a node of the dead host c on a, whose clock is wrong, and returns by how much its time is off.
      *
      * @param othersKnow whether the other nodes have run since before that
      */
@@ -57,6 +57,7 @@ class ClusterClockTest {
             Duration wrongBy, int nodesOnB, boolean othersKnow, Liveness onA, Liveness onC) {
         World world = new World(1);
         SimNode node = world.start("new");
+        SimNode right = world.start("right");
         Draft draft = new Draft(ClusterState.UNCREATED, false);
         Map<String, Member> members = draft.members();
         for (String name : Stream.concat(
@@ -77,17 +78,18 @@ class ClusterClockTest {
                             Address to, Request<R> request, Duration timeout, Consumer<R> parts) {
                         long error = to.host().equals("a") ? wrongBy.toNanos() / 1000 : 0;
                         return node.sleep(Duration.ofMillis(1)).thenApply(done -> (R) new ClusterClock.Times(
-                                node.wallMicros() + error, othersKnow ? node.wallMicros() : null));
+                                right.wallMicros() + error, othersKnow ? right.wallMicros() : null));
                     }
 
                     @Override
                     public <Q extends Request<R>, R> void serveInParts(Class<Q> type, Handler<Q, R> handler) {}
                 },
                 () -> state);
-        clock.start("b1");
+        node.skewClock(wrongBy);
+        clock.start("c1");
         world.runFor(Duration.ofSeconds(10));
         return clock.isSet()
-                ? OptionalLong.of(TimeUnit.MICROSECONDS.toSeconds(clock.nowMicros() - node.wallMicros()))
+                ? OptionalLong.of(TimeUnit.MICROSECONDS.toSeconds(clock.nowMicros() - right.wallMicros()))
                 : OptionalLong.empty();
     }
 

@@ -144,11 +144,13 @@ final class Fallback {
         });
     }
 
-    /** One whose servers have all been removed will never pass a probe, and no shard is waiting to return to it. */
+    /** One that has too few servers left will never pass a probe, and no shard is waiting to return to it. */
     private boolean isRetired(String backend) {
         ClusterState state = metadata.state();
         return state.members().values().stream()
-                        .noneMatch(member -> member.backend().equals(backend) && !state.hasLeft(member.name()))
+                                .filter(member -> member.backend().equals(backend) && !state.hasLeft(member.name()))
+                                .count()
+                        < state.backend(backend).quorum()
                 && !state.isInUse(backend);
     }
 

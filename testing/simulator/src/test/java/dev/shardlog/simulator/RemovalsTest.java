@@ -45,8 +45,9 @@ class RemovalsTest {
         });
     }
 
-    @Test
-    void aBackendThatDiedAndWasRemovedIsNoLongerWaitedFor() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aBackendThatDiedAndWasRemovedIsNoLongerWaitedFor(int removed) {
         Scene scene = new Scene(1, BROKERS);
         scene.call(0).await();
         Wires.Rule silence = scene.world.wires().drop(scene.between(scene.owner(0), "broker", false));
@@ -58,8 +59,8 @@ class RemovalsTest {
         scene.until("the order is cleared", () -> scene.shard(0).hasArrived());
         scene.world.await(scene.clients.commit(new CopyCommand.StartDrain(BROKERS, OBJECTS, 1 << 20)));
         scene.until("it is drained", () -> !scene.cluster.state().isInUse(BROKERS));
-        dismiss(scene, FIRST_BROKERS);
-        awaitDeparture(scene, FIRST_BROKERS);
+        dismiss(scene, FIRST_BROKERS.subList(0, removed));
+        awaitDeparture(scene, FIRST_BROKERS.subList(0, removed));
         silence.lift();
 
         assertThat(scene.verify()).isEqualTo(2);
