@@ -41,6 +41,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final byte[] EMPTY = {};
     private static final String FULL = "the node holds too many requests; send it again later";
+    private static final String CROWDED =
+            "requests in progress hold three quarters of the node's room for connections; send it again later";
 
     /** An answer of this size is always sent, so health and acknowledgements never wait for room. */
     private static final int SMALL_ANSWER_BYTES = 64 << 10;
@@ -254,6 +256,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 request.headers(),
                 whole,
                 () -> inputEnded || !channel.isActive());
+        if (seat.isCrowded() && handler.mayWaitLong(call)) {
+            reply(channel, request, handler.refusal(429, CROWDED), true);
+            return;
+        }
+        updateSeat();
         CompletableFuture.completedFuture(call)
                 .thenCompose(handler::answer)
                 .whenCompleteAsync(

@@ -56,6 +56,11 @@ public final class HttpServer implements AutoCloseable {
             return null;
         }
 
+        /** Whether the call is a read that may hold its connection for long. Such reads leave room for all else. */
+        default boolean mayWaitLong(Call call) {
+            return false;
+        }
+
         /** Whether the call changes nothing, so that its answer may be dropped for a 429. */
         default boolean onlyReads(Call call) {
             return call.method().equals("GET") || call.method().equals("HEAD");

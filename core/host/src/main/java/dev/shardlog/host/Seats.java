@@ -4,8 +4,10 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ final class Seats {
 
     /** So many may be about to show a token, and do not go before idle ones. */
     private static final int NEWCOMERS = 64;
+
+    private static final double CROWDED = 0.75;
 
     /** Room for the largest frame of a client, however small the heap. */
     private static final long LEAST_BYTES = 48 << 20;
@@ -52,12 +56,26 @@ final class Seats {
                 return;
             }
             totalBytes += ownBytes + heldBytes - bytes;
+            unlistAsBusy();
             bytes = ownBytes + heldBytes;
+            if (use == Use.BUSY) {
+                busy.add(this);
+                busyBytes += bytes;
+            }
             idle.remove(this);
             list(idle, use == Use.IDLE);
             list(strangers, use == Use.STRANGER);
             list(heavy, heldBytes > HEAVY_BYTES);
             while (totalBytes > limitBytes && closeOne(heavy.isEmpty() ? leastNeeded() : heavy.getFirst())) {}
+        }
+
+        private void unlistAsBusy() {
+            busyBytes -= busy.remove(this) ? bytes : 0;
+        }
+
+        /** Whether requests in progress, which are never closed, leave little room for other connections. */
+        boolean isCrowded() {
+            return busyBytes >= CROWDED * limitBytes || busy.size() >= CROWDED * mostSeats;
         }
 
         private void list(SequencedSet<Seat> list, boolean belongs) {
@@ -74,6 +92,7 @@ final class Seats {
                 left = true;
                 count--;
                 totalBytes -= bytes;
+                unlistAsBusy();
                 idle.remove(this);
                 strangers.remove(this);
                 heavy.remove(this);
@@ -86,6 +105,9 @@ final class Seats {
     private final SequencedSet<Seat> heavy = new LinkedHashSet<>();
     private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
     private final SequencedSet<Seat> idle = new LinkedHashSet<>();
+    private final Set<Seat> busy = new HashSet<>();
+    private long busyBytes;
+    private long mostSeats;
     private int count;
     private long totalBytes;
 
@@ -108,8 +130,8 @@ final class Seats {
         count++;
         channel.closeFuture().addListener(closed -> seat.leave());
         seat.update(Use.STRANGER, 0);
-        long most = limit.getAsLong();
-        while (count > most && closeOne(leastNeeded())) {}
+        mostSeats = limit.getAsLong();
+        while (count > mostSeats && closeOne(leastNeeded())) {}
         return seat;
     }
 

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,7 @@ class HttpServerTest implements HttpServer.Handler {
     private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     private final EventLoop loop = new EventLoop("test", fatal::add);
     private final CompletableFuture<Call> heldCall = new CompletableFuture<>();
+    private final Semaphore heldCalls = new Semaphore(0);
     private final CompletableFuture<Reply> heldReply = new CompletableFuture<>();
     private final HttpServer server =
             new HttpServer(loop, new Address("127.0.0.1", 0), new HttpServer.Limits(BODY_LIMIT, 1500), this);
@@ -44,6 +47,7 @@ class HttpServerTest implements HttpServer.Handler {
             case "/broken" -> throw new IllegalStateException("a bug");
             case "/held" -> {
                 heldCall.complete(call);
+                loop.execute(heldCalls::release);
                 yield heldReply;
             }
             default -> completedFuture(echo);
@@ -154,6 +158,34 @@ class HttpServerTest implements HttpServer.Handler {
         }
         heldReply.complete(refusal(200, "released"));
         assertThat(answers(busy)).startsWith("200", "<released>");
+    }
+
+    @Override
+    public boolean mayWaitLong(Call call) {
+        return call.uri().equals("/held");
+    }
+
+    @Test
+    void readsThatWaitLeaveRoomForOtherRequests() throws IOException {
+        HttpServer small = serverWith(new Seats(() -> 4, Long.MAX_VALUE));
+        byte[] held = "GET /held HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8);
+        List<Socket> readers = new ArrayList<>();
+        for (int reader = 0; reader < 4; reader++) {
+            readers.add(connectTo(small));
+            readers.getLast().getOutputStream().write(held);
+            if (reader < 3) {
+                heldCalls.acquireUninterruptibly();
+            }
+        }
+
+        assertThat(answers(readers.removeLast())).startsWith("429");
+        Socket writer = connectTo(small);
+        writer.getOutputStream().write((post("/a", 1) + LAST).getBytes(UTF_8));
+        assertThat(answers(writer)).startsWith("200");
+        heldReply.complete(refusal(200, "released"));
+        for (Socket reader : readers) {
+            assertThat(answers(reader)).startsWith("200");
+        }
     }
 
     @Test

@@ -264,10 +264,19 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     @Override
+    public boolean mayWaitLong(HttpServer.Call request) {
+        return permissionFor(request) == READ;
+    }
+
+    @Override
     public boolean onlyReads(HttpServer.Call request) {
-        Permission needed = routes.match(request, Principal.CLUSTER, arrivals.of(request.hungUp()))
-                .permission();
+        Permission needed = permissionFor(request);
         return needed != WRITE && needed != OPERATE;
+    }
+
+    private Permission permissionFor(HttpServer.Call request) {
+        return routes.match(request, Principal.CLUSTER, arrivals.of(request.hungUp()))
+                .permission();
     }
 
     @Override
