@@ -13,4 +13,4 @@
 **The fix's own bugs.** A new tester found that hosts whose nodes had been removed still counted, so a cluster that had shrunk to one host never learned the time after a restart. They no longer do: `hostsWhoseNodesAreGoneForGoodAreNotWaitedFor`.
 The same tester moved a node to the host with the wrong clock. The state still had it on its old host, so that clock voted twice. A node's own clock now has no vote in its first time.
 
-**Cost.** After a restart of every running node, takeovers wait until two hosts agree on the time, or the missing hosts' nodes are declared lost. Health says that they wait for clocks.
+**Cost.** After a restart of every running node, takeovers wait until two hosts agree on the time within 5 s, or the missing hosts' nodes are declared lost. Health says that they wait for clocks.

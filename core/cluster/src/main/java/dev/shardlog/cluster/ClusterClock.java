@@ -53,6 +53,9 @@ public final class ClusterClock {
     /** Clocks this close agree. A node whose clock agrees with the median uses its own, which it reads with no delay. */
     private static final long AGREES_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+    /** Either of two clocks this close will do: idempotency keys are kept twice this much past their promise. */
+    private static final long HARMLESS_MICROS = TimeUnit.SECONDS.toMicros(5);
+
     private static final Duration REPORTED_SKEW = Duration.ofSeconds(3);
     private static final long UNSET = Long.MIN_VALUE;
 
@@ -232,7 +235,7 @@ public final class ClusterClock {
          */
         private void settleByHosts() {
             List<Long> hosts = List.copyOf(byHost.values());
-            List<Long> votes = hosts.size() >= QUORUM || (hosts.size() == 2 && allAgree(hosts)) ? hosts : othersTimes;
+            List<Long> votes = hosts.size() >= QUORUM || (hosts.size() == 2 && Math.abs(hosts.getFirst() - hosts.getLast()) <= HARMLESS_MICROS) ? hosts : othersTimes;
             if (!votes.isEmpty()) {
                 medianMicros = lowerMedian(votes);
                 adopt(votes);

@@ -102,6 +102,11 @@ class ClusterClockTest {
     }
 
     @Test
+    void twoHostsThatHaveDriftedByAFewSecondsNeedNoThird() {
+        assertThat(errorOfNewNode(Duration.ofSeconds(4), 2, false)).hasValue(0);
+    }
+
+    @Test
     void hostsWhoseNodesAreGoneForGoodAreNotWaitedFor() {
         assertThat(errorOfNewNode(Duration.ZERO, 2, false, Liveness.LOST, Liveness.LOST))
                 .hasValue(0);
