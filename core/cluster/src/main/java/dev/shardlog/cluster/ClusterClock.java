@@ -235,7 +235,10 @@ public final class ClusterClock {
          */
         private void settleByHosts() {
             List<Long> hosts = List.copyOf(byHost.values());
-            List<Long> votes = hosts.size() >= QUORUM || (hosts.size() == 2 && Math.abs(hosts.getFirst() - hosts.getLast()) <= HARMLESS_MICROS) ? hosts : othersTimes;
+            List<Long> votes = hosts.size() >= QUORUM
+                            || (hosts.size() == 2 && Math.abs(hosts.getFirst() - hosts.getLast()) <= HARMLESS_MICROS)
+                    ? hosts
+                    : othersTimes;
             if (!votes.isEmpty()) {
                 medianMicros = lowerMedian(votes);
                 adopt(votes);
