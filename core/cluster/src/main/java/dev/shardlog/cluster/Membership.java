@@ -23,7 +23,7 @@ public final class Membership implements Presence {
     private final Loop loop;
     private final MetadataClient metadata;
 
-    private final long seenEarlier;
+    
 
     /** When each member last answered a heartbeat, by {@link Loop#awakeNs}. */
     private final Map<Address, Long> answeredNs = new HashMap<>();
@@ -42,17 +42,12 @@ public final class Membership implements Presence {
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
     public Membership(Loop loop, MetadataClient metadata, Member node) {
-        this(loop, metadata, node, 0);
-    }
-
-    /** @param seenEarlier the {@link SeenVersion} of this node's earlier runs */
-    public Membership(Loop loop, MetadataClient metadata, Member node, long seenEarlier) {
-        this.seenEarlier = seenEarlier;
+        
         this.loop = loop;
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
-        metadata.testifyWith(() -> listed ? null : new Testimony(name(), seen()));
+        
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
@@ -157,7 +152,7 @@ public final class Membership implements Presence {
             long ageNs = Math.max(
                     0, sinceAnswerNs - loop.timings().overdueHeartbeat().toNanos());
             loop.when(
-                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs, seen())),
+                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs, metadata.toTestify())),
                     done -> answeredNs.put(member, loop.awakeNs()),
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {
@@ -167,7 +162,5 @@ public final class Membership implements Presence {
         }
     }
 
-    private long seen() {
-        return Math.max(seenEarlier, metadata.state().version());
-    }
+    
 }

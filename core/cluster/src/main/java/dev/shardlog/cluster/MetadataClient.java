@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -68,7 +69,10 @@ public final class MetadataClient implements Metadata {
     private volatile @Nullable Address relay;
     private long avoidsRelayUntilNs;
     private String name = "";
-    private Supplier<@Nullable Testimony> testimony = () -> null;
+    /** What this node's earlier runs have seen. It is told until a member has heard it, and has answered. */
+    private @Nullable Testimony earlier;
+
+    private boolean earlierHeard;
     private Map<String, Member> listed = Map.of();
     private volatile boolean reachable;
     private long answeredNs;
@@ -276,6 +280,7 @@ public final class MetadataClient implements Metadata {
     /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
     CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
         return seeker.ping(member, beat).thenApply(delta -> {
+earlierHeard = true;
             noteAnswer(delta);
             if (delta.version() > state().version()) {
                 loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
@@ -284,8 +289,20 @@ public final class MetadataClient implements Metadata {
         });
     }
 
-    void testifyWith(Supplier<@Nullable Testimony> latest) {
-        testimony = latest;
+    /** Tells the members, from the first request on, what this node has seen. Call it in the task that constructs this client. */
+    public void testifyAs(String node, Seen byEarlierRuns) {
+        earlier = new Testimony(node, byEarlierRuns);
+    }
+
+    /** The version that this copy is at. */
+    public Seen seen() {
+        CheckedState checked = copy.checked();
+        return new Seen(checked.version(), checked.checksum());
+    }
+
+    /** Of the two, the one that no member may have checked yet. */
+    Seen toTestify() {
+        return earlier == null || earlierHeard || earlier.seen().equals(Seen.NOTHING) ? seen() : earlier.seen();
     }
 
     private <R, T> CompletableFuture<Map<Address, T>> askAll(Request<R> request, Function<R, T> read, T ifSilent) {
@@ -338,7 +355,7 @@ public final class MetadataClient implements Metadata {
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    seeker.poll(new FollowCommands(state().version(), testimony.get()))
+                    seeker.poll(new FollowCommands(state().version(), earlier == null ? null : new Testimony(earlier.name(), toTestify())))
                             .thenCompose(this::absorb),
                     now -> follow(),
                     failure -> loop.schedule(timings.metadataHedge(), this::follow));

@@ -80,7 +80,7 @@ public final class MetadataProtocol {
     /**
      * A long poll, to any member that knows of a leader.
      *
-     * @param testimony from a node that sends no heartbeats yet
+     * @param testimony null from a process that is no node
      */
     @WireName("metadata.follow-commands")
     public record FollowCommands(long since, @Nullable Testimony testimony) implements Request<Delta> {}
@@ -98,10 +98,10 @@ public final class MetadataProtocol {
      *
      * @param ageNs by how much it is dated back. A node that gets no answers is of no use, however well it is heard, so its
      *     heartbeats count only as of the member's last answer
-     * @param seen the version of its {@link Testimony}
+     * @param seen its {@link Testimony}
      */
     @WireName("metadata.node-heartbeat")
-    public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs, long seen)
+    public record NodeHeartbeat(String name, long incarnation, Condition condition, long ageNs, Seen seen)
             implements Request<Delta> {}
 
     /** From the leader, to a node that has gone quiet. None serves it: saying so is all the answer that is needed. */
@@ -120,8 +120,13 @@ public final class MetadataProtocol {
     @WireName("metadata.locate-member")
     public record LocateMember(String name) implements Request<Address> {}
 
-    /** The newest version that a node has seen, in any of its runs. It is for a member that waits at its gate. */
-    public record Testimony(String name, long version) {}
+    /** One version of the state, and the checksum that it had. */
+    public record Seen(long version, long checksum) {
+        public static final Seen NOTHING = new Seen(0, 0);
+    }
+
+    /** What a node has seen, by which a member can tell that its own disk is old. */
+    public record Testimony(String name, Seen seen) {}
 
     /** To any member. The answer is true if it runs on a disk that is neither empty nor damaged. */
     @WireName("metadata.ask-sound")

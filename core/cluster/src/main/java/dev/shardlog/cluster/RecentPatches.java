@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.MetadataProtocol.Delta;
@@ -50,6 +51,11 @@ public final class RecentPatches {
         recent.clear();
         bytes = 0;
         wake.request();
+    }
+
+    /** Null unless the patch that made this version is still kept. */
+    public @Nullable Patch at(long made) {
+        return recent.get(made);
     }
 
     public Delta since(long known) {

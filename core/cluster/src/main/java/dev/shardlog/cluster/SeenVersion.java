@@ -1,5 +1,6 @@
 package dev.shardlog.cluster;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Done;
@@ -15,13 +16,13 @@ import java.time.Duration;
  * is old. Nothing waits for the file, so it may say too little, but never too much.
  *
  * <pre>
- * | crc 4 | version 8 |
+ * | crc 4 | version 8 | its checksum 8 |
  * </pre>
  */
 public final class SeenVersion {
     public static final String FILE = "seen-version";
 
-    private static final int BYTES = Bytes.CRC_BYTES + Long.BYTES;
+    private static final int BYTES = Bytes.CRC_BYTES + 2 * Long.BYTES;
     private static final Duration GAP = Duration.ofSeconds(1);
     /** A lone member has no other check on its disk. */
     private static final Duration GAP_FOR_LONE_MEMBER = Duration.ofMillis(50);
@@ -41,14 +42,14 @@ public final class SeenVersion {
         this.stored = stored;
     }
 
-    /** Keeps the file up to date from now on. Returns what earlier runs left in it, or 0 if it is missing or damaged. */
-    public static long keep(Loop loop, MetadataClient metadata, Disk disk) {
-        long earlier = read(disk);
-        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier)::update);
+    /** Keeps the file up to date from now on. Returns what earlier runs left in it, or nothing if it is missing or damaged. */
+    public static Seen keep(Loop loop, MetadataClient metadata, Disk disk) {
+        Seen earlier = read(disk);
+        metadata.onChange(new SeenVersion(loop, metadata, disk, earlier.version())::update);
         return earlier;
     }
 
-    private static long read(Disk disk) {
+    private static Seen read(Disk disk) {
         byte[] bytes = new byte[BYTES];
         try {
             if (disk.names().contains(FILE)) {
@@ -59,27 +60,27 @@ public final class SeenVersion {
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
-        return Bytes.isIntact(bytes) ? Bytes.getLong(bytes, Bytes.CRC_BYTES) : 0;
+        ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
+return Bytes.isIntact(bytes) ? new Seen(fields.getLong(), fields.getLong()) : Seen.NOTHING;
     }
 
     private void update() {
-        long version = metadata.state().version();
-        if (busy || version <= stored) {
+        Seen seen = metadata.seen();
+if (busy || seen.version() <= stored) {
             return;
         }
         busy = true;
         boolean isNew = stored == 0;
         loop.after(
-                worker.run(() -> write(version, isNew)).thenRun(() -> stored = version),
+                worker.run(() -> write(seen, isNew)).thenRun(() -> stored = seen.version()),
                 () -> loop.schedule(metadata.members().size() == 1 ? GAP_FOR_LONE_MEMBER : GAP, () -> {
                     busy = false;
                     update();
                 }));
     }
 
-    private Done write(long version, boolean isNew) throws IOException {
-        byte[] bytes = new byte[BYTES];
-        Bytes.putLong(bytes, Bytes.CRC_BYTES, version);
+    private Done write(Seen seen, boolean isNew) throws IOException {
+ byte[] bytes = ByteBuffer.allocate(BYTES).putInt(0).putLong(seen.version()).putLong(seen.checksum()).array();
         try (Disk.File file = disk.open(FILE)) {
             file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
             file.sync();

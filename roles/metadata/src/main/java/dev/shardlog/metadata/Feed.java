@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
 import dev.shardlog.cluster.Patch;
@@ -37,6 +38,12 @@ final class Feed {
     void install(ReplicatedState snapshot) {
         ledger = snapshot;
         recent.skipTo(snapshot.state().version());
+    }
+
+    /** Whether a node has seen another state under one of the latest versions. */
+    boolean differsFrom(Seen seen) {
+        Patch own = recent.at(seen.version());
+        return own != null && own.checksum() != seen.checksum();
     }
 
     Delta since(long version) {

@@ -100,11 +100,12 @@ final class Gate {
     private final CompletableFuture<Image> passed = new CompletableFuture<>();
     private final GrowingTimeout handOverTimeout;
 
-    private final Witnesses witnesses = new Witnesses();
+    private final Witnesses witnesses;
     /** The stored image, or a better one that has been copied without a barrier. */
     private Image held;
 
     private ClusterState heldState;
+private Map<Long, Long> heldChecksums;
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
@@ -112,13 +113,13 @@ final class Gate {
     Gate(
             Loop loop,
             Network network,
-            Runs runs,
-            Address self,
+            Runs runs, Witnesses witnesses, Address self,
             List<Address> members,
             StoreFormat.Contents disk,
             Release release) {
         this.release = release;
         this.runs = runs;
+this.witnesses = witnesses;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -130,6 +131,7 @@ final class Gate {
         this.storedState = stored.latest();
         this.held = stored;
         this.heldState = storedState;
+this.heldChecksums = stored.checksums();
         StoreFormat.Mark whole = disk.whole();
         standings.put(
                 self,
@@ -162,6 +164,11 @@ final class Gate {
     /** The state after all that the disk holds, committed or not. */
     ClusterState storedState() {
         return storedState;
+    }
+
+    /** Where the best log ends that it has found without a leader. */
+    long heldVersion() {
+        return heldState.version();
     }
 
     Standing standing() {
@@ -260,6 +267,7 @@ final class Gate {
                     } else if (obstacle() == null && isBest(image)) {
                         held = image;
                         heldState = image.latest();
+heldChecksums = image.checksums();
                         passUnlessDoubted();
                     }
                 },
@@ -279,7 +287,7 @@ final class Gate {
 
     /** Why the best of the members' logs may not be the latest, or null. */
     private @Nullable String doubt() {
-        String objection = witnesses.objection(heldState);
+        String objection = witnesses.objection(heldState, heldChecksums);
         if (objection != null) {
             return objection;
         }

@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.runtime.Address;
@@ -120,7 +121,7 @@ final class Heartbeats {
             Watch watch = watches.get(name);
             if (watch != null && watch.condition != null) {
                 heard.add(
-                        new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, 0));
+                        new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, Seen.NOTHING));
             }
         }
         return heard;

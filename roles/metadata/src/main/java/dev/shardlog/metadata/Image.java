@@ -1,5 +1,8 @@
 package dev.shardlog.metadata;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Map;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
@@ -74,6 +77,14 @@ record Image(int term, @Nullable Seat seat, Snapshot snapshot, List<Entry> entri
     /** The state after every entry, committed or not. */
     ClusterState latest() {
         return snapshot.after(entries).ledger().state();
+    }
+
+    /** The checksum of each version that an entry makes. */
+    Map<Long, Long> checksums() {
+        return entries.stream()
+                .map(entry -> entry.decision().patch())
+                .filter(Objects::nonNull)
+                .collect(Collectors.toMap(Patch::version, Patch::checksum));
     }
 
     Image takenBy(Seat taker, int leastTerm) {

@@ -1,5 +1,8 @@
 package dev.shardlog.metadata;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashSet;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -74,8 +77,12 @@ public final class MetadataMember {
     private final Transfers transfers;
     private final Worker diskWorker;
     private final DifferenceReport difference;
+    /** The nodes that came after a lone member had passed its gate, and had seen what it lacks. */
+    private final Set<String> contradicting = new HashSet<>();
+
     private @Nullable Gate gate;
     private @Nullable Running running;
+private long versionAtGate;
 
     /**
      * Reads the disk and starts. Call it on the loop.
@@ -154,7 +161,7 @@ public final class MetadataMember {
     private void openGate() {
         try {
             gate = new Gate(
-                    loop, network, runs, self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+                    loop, network, runs, new Witnesses(self, contradicting), self, members, MemberStore.read(disk, tuning.release()), tuning.release());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -193,8 +200,8 @@ public final class MetadataMember {
                     heartbeats,
                     detector,
                     new Fitness(scope, network, consensus, feed, heartbeats));
-            gate = null;
-            scrubLater(running);
+            versionAtGate = requireNonNull(gate).heldVersion();
+gate = null; scrubLater(running);
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -217,8 +224,12 @@ public final class MetadataMember {
 
     /** A member whose state has proved wrong does what a restart would: it goes back through the gate. */
     private void startAgain() {
-        Running parts = running();
         difference.found(feed.state().version());
+        returnToGate();
+    }
+
+    private void returnToGate() {
+        Running parts = running();
         parts.loop().close();
         parts.consensus().close();
         parts.store().close();
@@ -332,8 +343,16 @@ public final class MetadataMember {
     }
 
     private void hear(@Nullable Testimony testimony) {
-        if (gate != null && testimony != null) {
+        if (testimony == null) {
+            return;
+        }
+        Seen seen = testimony.seen();
+        if (gate != null) {
             gate.hear(testimony);
+        } else if (members.size() == 1
+                && (seen.version() > Math.max(versionAtGate, feed.state().version()) || feed.differsFrom(seen))) {
+            contradicting.add(testimony.name());
+            returnToGate();
         }
     }
 

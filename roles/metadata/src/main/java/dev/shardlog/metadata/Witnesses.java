@@ -1,5 +1,10 @@
 package dev.shardlog.metadata;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.TreeSet;
+import dev.shardlog.runtime.Address;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol.Testimony;
@@ -27,28 +32,41 @@ final class Witnesses {
         EVERY_RUNNING_NODE
     }
 
-    private final Map<String, Long> seen = new TreeMap<>();
-    private final Set<String> heard = new HashSet<>();
+    private final Address member;
+    private final Map<String, Seen> seen = new TreeMap<>();
+    private final Set<String> contradicting;
+private final Set<String> heard = new HashSet<>();
+
+    /** @param contradicting the nodes that have already proved this member's log old */
+    Witnesses(Address member, Set<String> contradicting) {
+        this.member = member;
+        this.contradicting = Set.copyOf(contradicting);
+    }
 
     /** @param isFinal whether no earlier store can still commit, so that the node will see no more */
     void hear(Testimony testimony, boolean isFinal) {
-        seen.merge(testimony.name(), testimony.version(), Math::max);
+        seen.merge(testimony.name(), testimony.seen(), BinaryOperator.maxBy(Comparator.comparingLong(Seen::version)));
         if (isFinal) {
             heard.add(testimony.name());
         }
     }
 
-    /** What to wait for because nodes have seen more than this state; or null. */
+    /**
+     * What to wait for because nodes have seen what a log lacks; or null.
+     *
+     * @param checksums of its latest versions
+     */
     @Nullable
-    String objection(ClusterState state) {
-        List<String> ahead = seen.entrySet().stream()
-                .filter(node -> node.getValue() > state.version())
-                .map(Map.Entry::getKey)
-                .toList();
+    String objection(ClusterState state, Map<Long, Long> checksums) {
+        Set<String> ahead = new TreeSet<>(contradicting);
+        seen.forEach((node, its) -> {
+            if (its.version() > state.version() || checksums.getOrDefault(its.version(), its.checksum()) != its.checksum()) {
+                ahead.add(node);
+            }
+        });
         return ahead.isEmpty()
                 ? null
-                : "a newer disk: the metadata here ends at version " + state.version()
-                        + ", and a later one has been seen by " + some(ahead);
+                : "a newer disk: the metadata here lacks commands that have been seen by " + some(List.copyOf(ahead));
     }
 
     /** Who is still to be heard; or null. */
@@ -68,6 +86,9 @@ final class Witnesses {
                     .toList();
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
         }
+        // Those on this member's host may share its disk, and be just as old.
+        List<Member> apart = nodes.stream().filter(node -> !node.address().host().equals(member.host())).toList();
+        List<Member> voters = apart.isEmpty() ? nodes : apart;
         List<Member> silent =
                 nodes.stream().filter(node -> !heard.contains(node.name())).toList();
         List<String> running =
@@ -75,7 +96,8 @@ final class Witnesses {
         if (need == Need.EVERY_RUNNING_NODE && !running.isEmpty()) {
             return some(running);
         }
-        int lacking = silent.size() - nodes.size() / 2;
+        silent = silent.stream().filter(voters::contains).toList();
+        int lacking = silent.size() - voters.size() / 2;
         return lacking > 0
                 ? lacking + " of " + some(silent.stream().map(Member::name).toList())
                 : null;

@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -381,16 +382,16 @@ final class GateTest {
         Rig rig = Rig.running(19, 1);
         SimNode node = rig.world.start("node");
         MetadataClient client = rig.client(node);
-        assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(Seen.NOTHING);
         rig.write(client, 0, 10);
         rig.runMillis(100);
         node.kill();
         node.disk().losePower();
         assertThat(SeenVersion.keep(node, client, node.disk()))
-                .isEqualTo(client.state().version());
+                .isEqualTo(client.seen());
 
         node.disk().flipBit(SeenVersion.FILE, 5);
-        assertThat(SeenVersion.keep(node, client, node.disk())).isZero();
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(Seen.NOTHING);
     }
 
     @Test
@@ -412,5 +413,18 @@ final class GateTest {
         MetadataClient stale = new MetadataClient(node, node.network(), List.of(World.addressOf("connected")));
         assertThatThrownBy(() -> rig.write(stale, 5, 6)).hasMessageContaining("did not answer");
         assertThat(rig.world.await(rig.client().sync()).fences()).hasSize(5);
+    }
+
+    @Test
+    void nodesOnALoneMembersOwnHostDoNotVouchForItsDisk() {
+        Rig rig = Rig.running(21, 1);
+        MetadataClient client = rig.client();
+        for (Address at : List.of(new Address("m0", 2), new Address("m0", 3), new Address("far", 4))) {
+            Member broker = new Member("b" + at.port(), Role.BROKER, "a", "brokers", at, "", 1, Liveness.UP);
+            rig.world.await(client.commit(new MemberCommand.Join(broker, 0)));
+        }
+        rig.restart(0);
+        rig.testifyAs("b2", "b3");
+        assertWaits(rig, 0, "1 of b4 to confirm");
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
@@ -138,7 +139,7 @@ final class Rig {
                         node.network()
                                 .call(
                                         addresses.getFirst(),
-                                        new FollowCommands(Long.MAX_VALUE, new Testimony(name, 0)),
+                                        new FollowCommands(Long.MAX_VALUE, new Testimony(name, Seen.NOTHING)),
                                         Duration.ofSeconds(1)),
                         () -> {});
             }

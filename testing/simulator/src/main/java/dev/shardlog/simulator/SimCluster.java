@@ -1,5 +1,8 @@
 package dev.shardlog.simulator;
 
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -71,7 +74,7 @@ public final class SimCluster {
     private final Map<String, Running> processes = new TreeMap<>();
     private final Map<String, Condition> conditions = new TreeMap<>();
     private final Map<String, String> backendOf = new HashMap<>();
-    private final Map<String, Long> seenVersions = new HashMap<>();
+    private final Map<String, Seen> seenVersions = new HashMap<>();
     private final Map<String, Duration> skews = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
     private final Map<String, MetadataMember> metadataMembers = new HashMap<>();
@@ -183,11 +186,10 @@ public final class SimCluster {
         String backend = backendOf.getOrDefault(name, usualBackend(role));
         node.skewClock(skews.getOrDefault(name, Duration.ZERO));
         Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
-        long seen = seenVersions.getOrDefault(name, 0L);
-        process.metadata()
-                .onChange(() ->
-                        seenVersions.merge(name, process.metadata().state().version(), Math::max));
-        SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self, seen)));
+        MetadataClient metadata = process.metadata();
+        metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
+        metadata.onChange(() -> seenVersions.merge(name, metadata.seen(), BinaryOperator.maxBy(Comparator.comparingLong(Seen::version))));
+        SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));
             case COORDINATOR -> parts.startCoordinator();

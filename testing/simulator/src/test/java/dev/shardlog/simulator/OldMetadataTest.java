@@ -1,5 +1,10 @@
 package dev.shardlog.simulator;
 
+import java.util.stream.LongStream;
+import java.time.Duration;
+import dev.shardlog.testkit.World;
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataClient;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,5 +118,33 @@ final class OldMetadataTest {
         }
         scene.switchTo(OBJECTS);
         assertThat(scene.call(0).await().position()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWitnessThatComesLateStopsALoneMember(boolean storeHasOvertakenIt) {
+        World world = new World(1);
+        SimCluster cluster = new SimCluster(world, new SimCluster.Shape(1, 1, 1, 2, 3, 1), BROKERS);
+        cluster.awaitGreen();
+        SimDisk old = cluster.node(FIRST).disk().copy();
+        commit(cluster, 0, 20);
+        cluster.names().forEach(name -> cluster.node(name).kill());
+        List<String> early = List.of("broker-2", "broker-3", "coordinator-1", "object-log-1");
+        early.forEach(cluster::forgetSeenVersion);
+        cluster.forgetSeenVersion(FIRST);
+        cluster.start(FIRST, old);
+        early.forEach(cluster::reboot);
+        world.runFor(Duration.ofSeconds(2));
+        commit(cluster, 100, storeHasOvertakenIt ? 120 : 101);
+
+        cluster.reboot("broker-1");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.condition(FIRST).waitingFor()).contains("a newer disk", "broker-1");
+    }
+
+    private static void commit(SimCluster cluster, long from, long to) {
+        MetadataClient client = cluster.process("coordinator-1").metadata();
+        LongStream.range(from, to).forEach(fence -> cluster.world().await(client.commit(new MemberCommand.Fence(fence))));
+        cluster.world().runFor(Duration.ofMillis(100));
     }
 }

@@ -81,6 +81,9 @@ public final class Host {
                     ? new MetadataClient(
                             loop, network, List.copyOf(node.config().metadata().values()))
                     : new MetadataClient(loop, network, sibling);
+            if (sibling == null) {
+                metadata.testifyAs(node.config().name(), SeenVersion.keep(loop, metadata, node.data().top()));
+            }
         }
         return metadata;
     }
@@ -102,9 +105,7 @@ public final class Host {
                     new Membership(
                                     loop,
                                     metadata(),
-                                    self,
-                                    SeenVersion.keep(
-                                            loop, metadata(), node.data().top()))
+                                    self)
                             .whenBarred(loop::fail),
                     loop,
                     metadata(),
