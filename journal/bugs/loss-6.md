@@ -12,16 +12,19 @@ A lone member has no margin at all. `declare-lost` checked liveness only when no
 Where the members have no margin it must be told: by half of the nodes if it is alone, and by every node that was up if too many members were left out (`Witnesses`).
 `declare-lost` is refused if any member finds the named one running on a sound disk, and lapses if it answers so later.
 
+**The first fix was broken by a new tester.** A lone member's host came back first, with an old disk. The nodes on that same disk made up half of the witnesses, and the brokers that came later were ignored.
+Only nodes on other hosts now count toward the half. A lone member also goes on listening, and returns to its gate if a node has seen a later version, or another checksum under one of its last 1,024.
+
 **Looked at too.** The gate's way through a leader needs a barrier, and so a majority of the others. Growing from three to five hears all three. Lists that go back to an earlier one are judged by every stored seat, not only the best log's.
 
 **Wrong starts.** Requiring the dropped members' answers would have broken the manual's steps, in which they are stopped. Trusting only nodes that had run throughout would have let one writer's restart stop a change.
 A separate message for the testimony shifted the simulator's random streams; it now rides on heartbeats and polls.
 
-**Tests.** `OldMetadataTest`; `GateTest.aMemberThatRunsCannotBeDeclaredLost`, `aMemberThatWasDeclaredLostCountsAgainOnceItAnswers` and `aNodeRemembersItsVersionThroughAPowerLossButNotPastDamage`.
+**Tests.** `OldMetadataTest`; `GateTest.aMemberThatRunsCannotBeDeclaredLost`, `aMemberThatWasDeclaredLostCountsAgainOnceItAnswers`, `nodesOnALoneMembersOwnHostDoNotVouchForItsDisk` and `aNodeRemembersItsVersionThroughAPowerLossButNotPastDamage`.
 All but the last failed with the guards taken out. Three tests that start a lone member with no nodes now have a stand-in testify. The random simulator does not change members.
 
 **Cost.** A lone member waits until half of the other nodes run. A change of members waits for a node that stopped with them, until it starts or a dropped member is declared lost. Going on with lost commands now takes
 deleting each node's `seen-version`. Each node syncs that file once a second while the metadata changes, or up to 20 times under a lone member; the effect on speed was not measured.
 
-**Left.** The file lags by that gap, so a disk that is older by less, with every node killed within it, passes. So does one whose later versions were seen only by nodes that were not heard:
-a member that has passed its gate asks no more. A backup of the whole cluster cannot be told from the present.
+**Left.** The file lags by that gap, so a disk that is older by less, with every node killed within it, passes. A witness that comes late stops a lone member,
+but cannot take back what was answered meanwhile. Three or five members ask no more once they have passed their gates. A backup of the whole cluster cannot be told from the present.

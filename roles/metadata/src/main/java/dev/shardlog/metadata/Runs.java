@@ -30,7 +30,7 @@ final class Runs {
     Runs(Loop loop, Network network) {
         this.loop = loop;
         this.network = network;
-        this.own = loop.nowNs() ^ loop.wallMicros();
+        this.own = loop.nowNs();
         network.serve(AskRun.class, request -> CompletableFuture.completedFuture(own));
     }
 
