@@ -1,7 +1,6 @@
 package dev.shardlog.cluster;
 
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
-import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
@@ -23,8 +22,6 @@ public final class Membership implements Presence {
     private final Loop loop;
     private final MetadataClient metadata;
 
-    
-
     /** When each member last answered a heartbeat, by {@link Loop#awakeNs}. */
     private final Map<Address, Long> answeredNs = new HashMap<>();
 
@@ -42,12 +39,12 @@ public final class Membership implements Presence {
 
     /** Starts to join as {@code node}, whose incarnation and liveness are ignored. */
     public Membership(Loop loop, MetadataClient metadata, Member node) {
-        
+
         this.loop = loop;
         this.metadata = metadata;
         this.self = newRunOf(node.knowing(metadata.release().format()));
         metadata.relayAs(node.name());
-        
+
         metadata.clock().start(node.name());
         metadata.onChange(this::reconcile);
         loop.execute(this::reconcile);
@@ -152,7 +149,8 @@ public final class Membership implements Presence {
             long ageNs = Math.max(
                     0, sinceAnswerNs - loop.timings().overdueHeartbeat().toNanos());
             loop.when(
-                    metadata.heartbeat(member, new NodeHeartbeat(name(), incarnation(), said, ageNs, metadata.toTestify())),
+                    metadata.heartbeat(
+                            member, new NodeHeartbeat(name(), incarnation(), said, ageNs, metadata.toTestify())),
                     done -> answeredNs.put(member, loop.awakeNs()),
                     failure -> {
                         if (failure.kind() == Failure.Kind.RETRYABLE) {
@@ -161,6 +159,4 @@ public final class Membership implements Presence {
                     });
         }
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -17,6 +16,7 @@ import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
 import dev.shardlog.cluster.MetadataProtocol.Refusal;
 import dev.shardlog.cluster.MetadataProtocol.RelayCommands;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
 import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.runtime.Address;
@@ -280,7 +280,7 @@ public final class MetadataClient implements Metadata {
     /** If the answer shows a version that the feed does not bring at once, it is fetched from that member. */
     CompletableFuture<Done> heartbeat(Address member, NodeHeartbeat beat) {
         return seeker.ping(member, beat).thenApply(delta -> {
-earlierHeard = true;
+            earlierHeard = true;
             noteAnswer(delta);
             if (delta.version() > state().version()) {
                 loop.detach(awaitFeed(delta.version(), () -> catchUp(member, delta.version(), false)));
@@ -355,7 +355,9 @@ earlierHeard = true;
         Address from = trustedRelay();
         if (from == null) {
             loop.when(
-                    seeker.poll(new FollowCommands(state().version(), earlier == null ? null : new Testimony(earlier.name(), toTestify())))
+                    seeker.poll(new FollowCommands(
+                                    state().version(),
+                                    earlier == null ? null : new Testimony(earlier.name(), toTestify())))
                             .thenCompose(this::absorb),
                     now -> follow(),
                     failure -> loop.schedule(timings.metadataHedge(), this::follow));

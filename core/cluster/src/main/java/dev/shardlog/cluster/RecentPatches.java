@@ -1,6 +1,5 @@
 package dev.shardlog.cluster;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.MetadataProtocol.Delta;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The latest patches that a metadata member or a relay has applied, and the nodes that wait for more. */
 public final class RecentPatches {

@@ -61,12 +61,12 @@ public final class SeenVersion {
             throw new UncheckedIOException(fatal);
         }
         ByteBuffer fields = ByteBuffer.wrap(bytes).position(Bytes.CRC_BYTES);
-return Bytes.isIntact(bytes) ? new Seen(fields.getLong(), fields.getLong()) : Seen.NOTHING;
+        return Bytes.isIntact(bytes) ? new Seen(fields.getLong(), fields.getLong()) : Seen.NOTHING;
     }
 
     private void update() {
         Seen seen = metadata.seen();
-if (busy || seen.version() <= stored) {
+        if (busy || seen.version() <= stored) {
             return;
         }
         busy = true;
@@ -80,7 +80,11 @@ if (busy || seen.version() <= stored) {
     }
 
     private Done write(Seen seen, boolean isNew) throws IOException {
- byte[] bytes = ByteBuffer.allocate(BYTES).putInt(0).putLong(seen.version()).putLong(seen.checksum()).array();
+        byte[] bytes = ByteBuffer.allocate(BYTES)
+                .putInt(0)
+                .putLong(seen.version())
+                .putLong(seen.checksum())
+                .array();
         try (Disk.File file = disk.open(FILE)) {
             file.write(0, ByteBuffer.wrap(Bytes.stamp(bytes)));
             file.sync();

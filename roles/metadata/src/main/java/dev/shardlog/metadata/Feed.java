@@ -1,8 +1,8 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.MetadataProtocol.Delta;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.Patch;
 import dev.shardlog.cluster.RecentPatches;
 import dev.shardlog.runtime.Loop;

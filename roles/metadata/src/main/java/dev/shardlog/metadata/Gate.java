@@ -105,7 +105,7 @@ final class Gate {
     private Image held;
 
     private ClusterState heldState;
-private Map<Long, Long> heldChecksums;
+    private Map<Long, Long> heldChecksums;
     private Address source;
     private boolean copying;
     private boolean barrierFailed;
@@ -113,13 +113,15 @@ private Map<Long, Long> heldChecksums;
     Gate(
             Loop loop,
             Network network,
-            Runs runs, Witnesses witnesses, Address self,
+            Runs runs,
+            Witnesses witnesses,
+            Address self,
             List<Address> members,
             StoreFormat.Contents disk,
             Release release) {
         this.release = release;
         this.runs = runs;
-this.witnesses = witnesses;
+        this.witnesses = witnesses;
         this.loop = loop;
         this.network = network;
         this.self = self;
@@ -131,7 +133,7 @@ this.witnesses = witnesses;
         this.storedState = stored.latest();
         this.held = stored;
         this.heldState = storedState;
-this.heldChecksums = stored.checksums();
+        this.heldChecksums = stored.checksums();
         StoreFormat.Mark whole = disk.whole();
         standings.put(
                 self,
@@ -267,7 +269,7 @@ this.heldChecksums = stored.checksums();
                     } else if (obstacle() == null && isBest(image)) {
                         held = image;
                         heldState = image.latest();
-heldChecksums = image.checksums();
+                        heldChecksums = image.checksums();
                         passUnlessDoubted();
                     }
                 },

@@ -1,8 +1,8 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
@@ -120,8 +120,8 @@ final class Heartbeats {
         for (String name : question.names()) {
             Watch watch = watches.get(name);
             if (watch != null && watch.condition != null) {
-                heard.add(
-                        new NodeHeartbeat(name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, Seen.NOTHING));
+                heard.add(new NodeHeartbeat(
+                        name, watch.incarnation, watch.condition, loop.awakeNs() - watch.heardNs, Seen.NOTHING));
             }
         }
         return heard;

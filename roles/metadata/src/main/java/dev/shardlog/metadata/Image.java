@@ -1,15 +1,15 @@
 package dev.shardlog.metadata;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Map;
 import dev.shardlog.cluster.CheckedState;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Patch;
 import dev.shardlog.runtime.Address;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,6 @@
 package dev.shardlog.metadata;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashSet;
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.CheckedState;
@@ -23,6 +21,7 @@ import dev.shardlog.cluster.MetadataProtocol.LocateMember;
 import dev.shardlog.cluster.MetadataProtocol.NodeHeartbeat;
 import dev.shardlog.cluster.MetadataProtocol.Outcome;
 import dev.shardlog.cluster.MetadataProtocol.ProbeMember;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.MetadataProtocol.SyncState;
 import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
@@ -44,6 +43,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,7 +82,7 @@ public final class MetadataMember {
 
     private @Nullable Gate gate;
     private @Nullable Running running;
-private long versionAtGate;
+    private long versionAtGate;
 
     /**
      * Reads the disk and starts. Call it on the loop.
@@ -161,7 +161,14 @@ private long versionAtGate;
     private void openGate() {
         try {
             gate = new Gate(
-                    loop, network, runs, new Witnesses(self, contradicting), self, members, MemberStore.read(disk, tuning.release()), tuning.release());
+                    loop,
+                    network,
+                    runs,
+                    new Witnesses(self, contradicting),
+                    self,
+                    members,
+                    MemberStore.read(disk, tuning.release()),
+                    tuning.release());
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }
@@ -201,7 +208,8 @@ private long versionAtGate;
                     detector,
                     new Fitness(scope, network, consensus, feed, heartbeats));
             versionAtGate = requireNonNull(gate).heldVersion();
-gate = null; scrubLater(running);
+            gate = null;
+            scrubLater(running);
         } catch (IOException fatal) {
             throw new UncheckedIOException(fatal);
         }

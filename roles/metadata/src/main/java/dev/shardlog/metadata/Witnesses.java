@@ -1,20 +1,20 @@
 package dev.shardlog.metadata;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.TreeSet;
-import dev.shardlog.runtime.Address;
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.loglet.Registry.Liveness;
+import dev.shardlog.runtime.Address;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ final class Witnesses {
     private final Address member;
     private final Map<String, Seen> seen = new TreeMap<>();
     private final Set<String> contradicting;
-private final Set<String> heard = new HashSet<>();
+    private final Set<String> heard = new HashSet<>();
 
     /** @param contradicting the nodes that have already proved this member's log old */
     Witnesses(Address member, Set<String> contradicting) {
@@ -60,7 +60,8 @@ private final Set<String> heard = new HashSet<>();
     String objection(ClusterState state, Map<Long, Long> checksums) {
         Set<String> ahead = new TreeSet<>(contradicting);
         seen.forEach((node, its) -> {
-            if (its.version() > state.version() || checksums.getOrDefault(its.version(), its.checksum()) != its.checksum()) {
+            if (its.version() > state.version()
+                    || checksums.getOrDefault(its.version(), its.checksum()) != its.checksum()) {
                 ahead.add(node);
             }
         });
@@ -87,7 +88,9 @@ private final Set<String> heard = new HashSet<>();
             return expected.isEmpty() || expected.stream().anyMatch(heard::contains) ? null : "any other node";
         }
         // Those on this member's host may share its disk, and be just as old.
-        List<Member> apart = nodes.stream().filter(node -> !node.address().host().equals(member.host())).toList();
+        List<Member> apart = nodes.stream()
+                .filter(node -> !node.address().host().equals(member.host()))
+                .toList();
         List<Member> voters = apart.isEmpty() ? nodes : apart;
         List<Member> silent =
                 nodes.stream().filter(node -> !heard.contains(node.name())).toList();

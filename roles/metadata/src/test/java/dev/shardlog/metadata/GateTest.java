@@ -1,6 +1,5 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.OrderCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SeenVersion;
@@ -387,8 +387,7 @@ final class GateTest {
         rig.runMillis(100);
         node.kill();
         node.disk().losePower();
-        assertThat(SeenVersion.keep(node, client, node.disk()))
-                .isEqualTo(client.seen());
+        assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(client.seen());
 
         node.disk().flipBit(SeenVersion.FILE, 5);
         assertThat(SeenVersion.keep(node, client, node.disk())).isEqualTo(Seen.NOTHING);

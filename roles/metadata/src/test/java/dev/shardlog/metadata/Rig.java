@@ -1,11 +1,11 @@
 package dev.shardlog.metadata;
 
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.BackendSpec;
 import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.MetadataProtocol.FollowCommands;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.MetadataProtocol.Testimony;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Settings;

@@ -1,8 +1,5 @@
 package dev.shardlog.simulator;
 
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
-import dev.shardlog.cluster.MetadataProtocol.Seen;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -11,6 +8,7 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;
 import dev.shardlog.cluster.MetadataClient;
+import dev.shardlog.cluster.MetadataProtocol.Seen;
 import dev.shardlog.cluster.Plan;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.SeenVersion;
@@ -29,11 +27,13 @@ import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -188,7 +188,8 @@ public final class SimCluster {
         Member self = new Member(name, role, zoneOf(name), backend, node.address(), "", 0, Registry.Liveness.UP);
         MetadataClient metadata = process.metadata();
         metadata.testifyAs(name, seenVersions.getOrDefault(name, Seen.NOTHING));
-        metadata.onChange(() -> seenVersions.merge(name, metadata.seen(), BinaryOperator.maxBy(Comparator.comparingLong(Seen::version))));
+        metadata.onChange(() -> seenVersions.merge(
+                name, metadata.seen(), BinaryOperator.maxBy(Comparator.comparingLong(Seen::version))));
         SimRoles parts = new SimRoles(process, recorded(new Membership(node, process.metadata(), self)));
         switch (role) {
             case METADATA -> metadataMembers.put(name, parts.startMetadata(members));

@@ -1,17 +1,17 @@
 package dev.shardlog.simulator;
 
-import java.util.stream.LongStream;
-import java.time.Duration;
-import dev.shardlog.testkit.World;
-import dev.shardlog.cluster.MemberCommand;
-import dev.shardlog.cluster.MetadataClient;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.MetadataClient;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.testkit.SimDisk;
+import dev.shardlog.testkit.World;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,7 +144,8 @@ final class OldMetadataTest {
 
     private static void commit(SimCluster cluster, long from, long to) {
         MetadataClient client = cluster.process("coordinator-1").metadata();
-        LongStream.range(from, to).forEach(fence -> cluster.world().await(client.commit(new MemberCommand.Fence(fence))));
+        LongStream.range(from, to)
+                .forEach(fence -> cluster.world().await(client.commit(new MemberCommand.Fence(fence))));
         cluster.world().runFor(Duration.ofMillis(100));
     }
 }

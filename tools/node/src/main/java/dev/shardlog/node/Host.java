@@ -82,7 +82,9 @@ public final class Host {
                             loop, network, List.copyOf(node.config().metadata().values()))
                     : new MetadataClient(loop, network, sibling);
             if (sibling == null) {
-                metadata.testifyAs(node.config().name(), SeenVersion.keep(loop, metadata, node.data().top()));
+                metadata.testifyAs(
+                        node.config().name(),
+                        SeenVersion.keep(loop, metadata, node.data().top()));
             }
         }
         return metadata;
@@ -102,11 +104,7 @@ public final class Host {
                     0,
                     Liveness.UP);
             presence = ProcessFigures.addTo(
-                    new Membership(
-                                    loop,
-                                    metadata(),
-                                    self)
-                            .whenBarred(loop::fail),
+                    new Membership(loop, metadata(), self).whenBarred(loop::fail),
                     loop,
                     metadata(),
                     node.credentials().tls(),
