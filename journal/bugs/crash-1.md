@@ -13,8 +13,11 @@ What is logged means what it did, so a cluster that such a record has stopped re
 
 **Elsewhere.** `_rejections` and the waits of deletions fetched sources that they never used. Reasons count toward the same limit.
 
-**Tests.** `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.
+**A tester's find against the fix.** The limit was for each request, so bulks that waited for a refresh filled the gateway, and concurrent ones pushed out each other's sources. Requests now take turns (`WriteMemory`), and
+an indexer's partitions share one budget.
+
+**Tests.** `ActionsTest.soDoUpdatesThatReturnTheirSource`, `RoundsTest`, three in `OutcomesTest`, and `ReturnedSourcesTest`.
 
 **Cost.** An update past the limit is applied, but gets a 500 that says so: the gateway cannot know a document's size before it logs the write. Sources may take a twelfth of an indexer's heap. Speed was not measured.
 
-**Left.** The limit is for each request, and a gateway does not add them up. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.
+**Left.** Several gateways together can still outrun an indexer's budget, which gives such 500s. Documents count whole, since only the gateway has the filter. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.

@@ -108,6 +108,11 @@ public final class DocumentClient {
         return outcomes(acks, OutcomeFinder.PATIENCE, false);
     }
 
+    /** About the most that {@link #outcomes} brings of sources and reasons. */
+    public long mostDetailBytes() {
+        return outcomes.detailBytes;
+    }
+
     /** @param withSources whether to bring those that the writes asked for. Past a limit, sources and reasons are left out */
     public CompletableFuture<List<Outcome>> outcomes(List<Ack> acks, Duration patience, boolean withSources) {
         return access.begin().thenCompose(ready -> outcomes.find(acks, patience, withSources));

@@ -25,7 +25,8 @@ final class OutcomeFinder {
     /** For the sources and reasons of one request, if this node's heap is large. */
     private static final long MOST_DETAIL_BYTES = 32 << 20;
 
-    private final long detailBytes;
+    final long detailBytes;
+
     private final Access access;
     private final ReplicaSelector replicas;
 

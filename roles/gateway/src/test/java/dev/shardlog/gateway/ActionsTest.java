@@ -189,20 +189,28 @@ class ActionsTest {
 
     @Test
     void bulksOfManySmallActionsTakeTurnsAtTheMemory() {
+        assertTakeTurns(1, "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000));
+    }
+
+    @Test
+    void soDoUpdatesThatReturnTheirSource() {
+        assertTakeTurns(2, "{\"update\":{\"_id\":\"a\"}}\n{\"doc\":{},\"_source\":true}\n");
+    }
+
+    private static void assertTakeTurns(int fitting, String bulk) {
         try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(1 << 20))) {
-            String bulk = "{\"index\":{\"_id\":\"a\"}}\n{}\n".repeat(2000);
             small.change(cluster -> cluster.holdAppends = true);
-            CompletableFuture<Served.Answer> first = small.start(
-                    "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN);
-            while (small.look(cluster -> cluster.heldAppends.isEmpty())) {
-                assertThat(first).isNotDone();
+            List<CompletableFuture<Served.Answer>> open = Stream.generate(() -> small.start(
+                    "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN)).limit(fitting).toList();
+            while (small.look(cluster -> cluster.heldAppends.size() < fitting)) {
+                assertThat(open).noneMatch(CompletableFuture::isDone);
             }
             small.change(cluster -> cluster.holdAppends = false);
 
-            small.send("POST", "/things/_bulk", bulk).isRefusal(429, "fill the memory");
+            small.send("POST", "/things/_bulk?timeout=100ms", bulk).isRefusal(429, "fill the memory");
 
             small.change(cluster -> cluster.heldAppends.forEach(Runnable::run));
-            assertThat(first.join().status()).isEqualTo(200);
+            assertThat(open).allMatch(answer -> answer.join().status() == 200);
             assertThat(small.send("POST", "/things/_bulk", bulk).status()).isEqualTo(200);
         }
     }

@@ -77,6 +77,7 @@ public final class Indexer {
                 folders,
                 new PageCache(tuning.pageBytes()),
                 new FieldMemory(tuning.fieldBytes()),
+                new RecentSources(loop, tuning.bufferBytes()),
                 tuning,
                 new Mappings(),
                 new SegmentExchange(loop, network, metadata, presence.name(), tuning.pieceBytes(), rejected),

@@ -27,6 +27,7 @@ record IndexerContext(
         IndexFolders folders,
         PageCache pages,
         FieldMemory fields,
+        RecentSources sources,
         IndexerTuning tuning,
         Mappings mappings,
         SegmentExchange exchange,

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentOutcomes {
     /** Well past the longest that a gateway waits between a write's ack and its outcome. */
-    private static final Duration KEPT = Duration.ofMinutes(2);
+    static final Duration KEPT = Duration.ofMinutes(2);
 
     /** A page is forgotten as a whole, so it takes outcomes only while it is young and small. */
     private static final Duration PAGE_SPAN = Duration.ofSeconds(1);
@@ -87,6 +87,11 @@ final class RecentOutcomes {
                             reasons.getOrDefault(place, sources.getOrDefault(place, Outcome.NO_DETAIL)));
         }
 
+        void forgetSources() {
+            sources = Map.of();
+            lostSources = true;
+        }
+
         long bytes() {
             return PAGE_BYTES + kinds.length + (long) Long.BYTES * numbers.length + reasonBytes;
         }
@@ -94,16 +99,14 @@ final class RecentOutcomes {
 
     private final Loop loop;
     private final long maxBytes;
-    private final long maxSourceBytes;
-    private final ArrayDeque<Page> withSources = new ArrayDeque<>();
+    private final RecentSources sources;
     private final List<NavigableMap<Long, Page>> bySlot = new ArrayList<>();
     private final ArrayDeque<Page> oldestFirst = new ArrayDeque<>();
     private final @Nullable Page[] newest;
     private long bytes;
-    private long sourceBytes;
 
-    RecentOutcomes(Loop loop, int slots, long maxBytes, long maxSourceBytes) {
-        this.maxSourceBytes = maxSourceBytes;
+    RecentOutcomes(Loop loop, int slots, long maxBytes, RecentSources sources) {
+        this.sources = sources;
         this.loop = loop;
         this.maxBytes = maxBytes;
         this.newest = new Page[slots];
@@ -120,23 +123,15 @@ final class RecentOutcomes {
                 newest[oldest.slot] = null;
             }
         }
-        while (!withSources.isEmpty()
-                && (sourceBytes > maxSourceBytes || loop.hasElapsed(withSources.getFirst().sinceNs, KEPT))) {
-            Page oldest = withSources.removeFirst();
-            sourceBytes -= oldest.sourceBytes;
-            oldest.sourceBytes = 0;
-            oldest.sources = Map.of();
-            oldest.lostSources = true;
-        }
+        sources.makeRoom();
         long nowNs = loop.nowNs();
         for (Run run : runs) {
             Page page = pageFor(run, nowNs);
             bytes -= page.bytes();
             long before = page.sourceBytes;
             run.outcomes().forEach(page::add);
-            sourceBytes += page.sourceBytes - before;
-            if (before == 0 && page.sourceBytes > 0) {
-                withSources.addLast(page);
+            if (page.sourceBytes > before) {
+                sources.add(page.sourceBytes - before, page::forgetSources);
             }
             bytes += page.bytes();
         }

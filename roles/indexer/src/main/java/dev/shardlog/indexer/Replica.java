@@ -102,7 +102,7 @@ final class Replica implements LocalCopy {
         this.bufferBytes = bufferBytes;
         this.duties = new Duties(false, false, false, false, 0, 1, applied);
         this.waiters = new Waiters(loop, around.name());
-        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2, bufferBytes);
+        this.outcomes = new RecentOutcomes(loop, applied.length, bufferBytes / 2, around.sources());
         this.lag = new Lag(loop, around.log(), partition.shards());
         this.rejections = new RejectionReader(around, partition, this, applier);
         this.applySoon = new Trigger(loop, Duration.ZERO, this::apply);

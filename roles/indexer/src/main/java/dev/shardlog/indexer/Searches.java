@@ -58,35 +58,23 @@ final class Searches {
                         asked.asker(),
                         replicas,
                         (views, budget) -> finder.survey(
-                                views, requireNonNullElse(updated(asked.search()), asked.search()), budget))
+                                views, updated(asked.search()), budget))
                 .thenApply(counted -> new IndexerMessages.Surveyed(
                         counted, lanes.loadOf(asked.asker().token())));
     }
 
     CompletableFuture<IndexerMessages.Searched> search(
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.asker(), replicas, (views, budget) -> find(views, asked, budget))
+        return run(asked.asker(), replicas, (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
                 .thenApply(found -> new IndexerMessages.Searched(
                         found, lanes.loadOf(asked.asker().token())));
     }
 
-    private IndexerMessages.Parts find(List<View> views, IndexerMessages.SearchPartitions asked, Budget budget)
-            throws IOException {
-        Search updated = updated(asked.search());
-        Statistics counted = asked.statistics();
-        if (updated == null) {
-            return finder.search(views, asked.search(), counted, budget);
-        }
-        // The survey may have come before the new fields.
-        return finder.search(
-                views, updated, counted == null ? null : counted.orElse(finder.survey(views, updated, budget)), budget);
-    }
-
     /** Call with the views in hand. Only then is this node's state sure to have all their fields. */
-    private @Nullable Search updated(Search search) {
+    private Search updated(Search search) {
         Plan plan = search.plan();
         return plan == null
-                ? null
+                ? search
                 : plan.update(search, around.mappings(), around.metadata().state());
     }
 

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.query.IndexerMessages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +108,35 @@ class GrowingMappingTest {
         }
         assertThat(reply).isDone();
         assertThat(total(rig.await(reply))).isEqualTo(PRODUCTS);
+    }
+
+    /** Changes every product between the survey and the search. */
+    private JsonNode overtakenAfterSurvey(String search, String change) {
+        Wires.Rule held = rig.world
+                .wires()
+                .hold(message -> !message.answer() && message.request() instanceof IndexerMessages.SearchPartitions);
+        CompletableFuture<JsonReply> reply = rig.client
+                .searching()
+                .search("shop", SearchParameters.NONE, search.replace('\'', '"').getBytes(UTF_8));
+        rig.world.runUntil(Duration.ofSeconds(1), "the survey to end", () -> held.hits() > 0);
+        IntStream.range(0, PRODUCTS).forEach(n -> rig.append(Write.set("shop", "p" + n, change.replace('\'', '"'))));
+        rig.world.runFor(Duration.ofSeconds(2));
+        held.lift();
+        return rig.await(reply);
+    }
+
+    @Test
+    void aFuzzyWordFindsASpellingThatCameAfterTheSurvey() {
+        assertThat(total(overtakenAfterSurvey("{'query':{'fuzzy':{'title':'disk'}}}", "{'title':'dusk'}")))
+                .isEqualTo(PRODUCTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"title", "note"})
+    void andExcludesIt(String field) {
+        String search = "{'query':{'bool':{'must':{'match':{'title':'oak'}},'must_not':{'fuzzy':{'%s':'recalled'}}}}}";
+        assertThat(total(overtakenAfterSurvey(search.formatted(field), "{'title':'oak recalled','note':'recalled'}")))
+                .isZero();
     }
 
     private void addFields() {

@@ -1,5 +1,9 @@
 package dev.shardlog.index.search;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import dev.shardlog.query.model.Fuzziness;
@@ -19,8 +23,12 @@ final class Scoring implements Vocabulary {
 
     private final Statistics statistics;
 
-    Scoring(Statistics statistics) {
+    /** Counts what has come since the survey, which so decides scores, but never what matches. Null if it saw these very segments. */
+    private final @Nullable TermCounter since;
+
+    Scoring(Statistics statistics, @Nullable TermCounter since) {
         this.statistics = statistics;
+        this.since = since;
     }
 
     @Override
@@ -49,15 +57,23 @@ final class Scoring implements Vocabulary {
     }
 
     @Override
-    public List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) {
-        List<Statistics.Spelling> nearest =
-                requireNonNull(statistics.spellings().get(Vocabulary.nameOf(word, fuzziness)));
-        return nearest.subList(0, Math.min(nearest.size(), fuzziness.maxExpansions()));
+    public List<Statistics.Spelling> spellings(Term word, Fuzziness fuzziness) throws IOException {
+        SortedSet<Statistics.Spelling> nearest =
+                new TreeSet<>(statistics.spellings().getOrDefault(Vocabulary.nameOf(word, fuzziness), List.of()));
+        if (since != null) {
+            nearest.addAll(since.spellings(word, fuzziness));
+        }
+        return nearest.stream().limit(fuzziness.maxExpansions()).toList();
     }
 
     @Override
-    public long frequency(Term term) {
-        return statistics.frequency(term.field(), term.text());
+    public long frequency(Term term) throws IOException {
+        return since == null || statistics.hasCounted(term.field(), term.text()) ? counted(term) : since.frequency(term);
+    }
+
+    private long counted(Term term) {
+        return (since == null || statistics.hasCounted(term.field(), term.text()) ? statistics : since.found())
+                .frequency(term.field(), term.text());
     }
 
     @Override
@@ -68,7 +84,7 @@ final class Scoring implements Vocabulary {
     /** A BM25 score is proportional to the term's rarity. */
     @Override
     public float reweigh(Term term, long frequency) {
-        return (float) (rarity(term.field(), frequency) / rarity(term.field(), frequency(term)));
+        return (float) (rarity(term.field(), frequency) / rarity(term.field(), counted(term)));
     }
 
     private double rarity(String field, long frequency) {
@@ -77,7 +93,7 @@ final class Scoring implements Vocabulary {
     }
 
     private TermStatistics statisticsOf(Term term) {
-        long frequency = plausible(term.field(), frequency(term));
+        long frequency = plausible(term.field(), counted(term));
         return new TermStatistics(term.bytes(), frequency, frequency);
     }
 
@@ -97,6 +113,8 @@ final class Scoring implements Vocabulary {
     }
 
     private Statistics.Size sizeOf(String field) {
-        return statistics.sizes().getOrDefault(field, new Statistics.Size(0, 0));
+        return (since == null || statistics.sizes().containsKey(field) ? statistics : since.found())
+                .sizes()
+                .getOrDefault(field, new Statistics.Size(0, 0));
     }
 }

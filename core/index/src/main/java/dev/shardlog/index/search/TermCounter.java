@@ -22,7 +22,7 @@ final class TermCounter implements Vocabulary {
     private final Budget budget;
     private final Statistics found = Statistics.empty();
 
-    private TermCounter(List<SearchedSegment> segments, Budget budget) {
+    TermCounter(List<SearchedSegment> segments, Budget budget) {
         this.budget = budget;
         this.segments = segments;
     }
@@ -38,6 +38,10 @@ final class TermCounter implements Vocabulary {
             budget.endIndex();
         }
         return survey.found;
+    }
+
+    Statistics found() {
+        return found;
     }
 
     @Override

@@ -70,7 +70,7 @@ final class PlainSearcher {
     /** @param statistics the search's own, since those of large segments are estimates */
     List<Match> matches(Query query, Statistics statistics) {
         IndexSearcher searcher =
-                new Scoring(statistics).searcherOf(reader.leaves().getFirst().reader());
+                new Scoring(statistics, null).searcherOf(reader.leaves().getFirst().reader());
         try {
             return Arrays.stream(searcher.search(plain(query), products.size()).scoreDocs)
                     .map(hit -> new Match(products.get(hit.doc), hit.score))

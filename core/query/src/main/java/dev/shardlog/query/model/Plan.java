@@ -52,8 +52,8 @@ public record Plan(long[] versions, byte[] queries, List<String> columns) {
                 queries.get(FILTERS).valueStream().map(parser::parse).toList());
     }
 
-    /** The search as this state's mappings would have made it, or null if none of them is newer. */
-    public @Nullable Search update(Search search, Mappings mappings, ClusterState state) {
+    /** The search as this state's mappings would have made it. */
+    public Search update(Search search, Mappings mappings, ClusterState state) {
         List<Search.Scope> scopes = new ArrayList<>(search.scopes());
         JsonNode json = null;
         for (int place = 0; place < versions.length; place++) {
@@ -70,6 +70,6 @@ public record Plan(long[] versions, byte[] queries, List<String> columns) {
             json = json != null ? json : Json.read(queries);
             scopes.set(place, scopeOf(new QueryParser(mapping), index, json));
         }
-        return json == null ? null : search.withScopes(scopes);
+        return json == null ? search : search.withScopes(scopes);
     }
 }

@@ -56,17 +56,6 @@ public record Statistics(
         return sum;
     }
 
-    /** These, and the others' for the fields and words that these know nothing of. */
-    public Statistics orElse(Statistics others) {
-        Statistics both = empty();
-        for (Statistics part : List.of(others, this)) {
-            both.sizes.putAll(part.sizes);
-            both.frequencies.putAll(part.frequencies);
-            both.spellings.putAll(part.spellings);
-        }
-        return both;
-    }
-
     /** About what one term's figure takes on the heap. */
     public static long bytesOf(String term) {
         return 128 + 2L * term.length();
@@ -80,6 +69,10 @@ public record Statistics(
                         spellings.values().stream().flatMap(List::stream).map(Spelling::term))
                 .flatMapToLong(terms -> terms.mapToLong(Statistics::bytesOf))
                 .sum();
+    }
+
+    public boolean hasCounted(String field, String term) {
+        return frequencies.getOrDefault(field, Map.of()).containsKey(term);
     }
 
     public long frequency(String field, String term) {

@@ -44,12 +44,9 @@ public final class ActionEndpoints {
 
     private static final int ITEM_BYTES = 200;
 
-    /** From its parsing to its answer, an action takes about a kilobyte beside its document, and most have two lines. */
-    private static final int HEAP_PER_LINE = 640;
-
     private static final int LEAST_ACK_BYTES = 25;
 
-    private final MemoryQueue actions;
+    private final WriteMemory memory;
     private final Loop loop;
     private final Metadata metadata;
     private final DocumentClient documents;
@@ -60,7 +57,7 @@ public final class ActionEndpoints {
     public ActionEndpoints(
             Loop loop, Metadata metadata, ClusterCalls cluster, DocumentClient documents, Offload offload) {
         this.loop = loop;
-        this.actions = new MemoryQueue(loop, 2 * documents.memory().mostForOne());
+        this.memory = new WriteMemory(loop, documents);
         this.metadata = metadata;
         this.documents = documents;
         this.writer = new ActionWriter(loop, metadata::nowMicros, cluster, documents, offload);
@@ -133,17 +130,10 @@ public final class ActionEndpoints {
                                 items, context, TimeUnit.NANOSECONDS.toMillis(loop.nowNs() - startNs))));
     }
 
-    /** The bytes of a body say little of what its parts take, if they are many and small. */
     private CompletableFuture<Reply> withRoomFor(
             IntSupplier lines, ApiCall call, Supplier<CompletableFuture<Reply>> answer) {
-        return offload.run(call.body().length / 16, lines::getAsInt).thenCompose(count -> {
-            MemoryQueue.Grant room = actions.tryTake((long) HEAP_PER_LINE * Math.min(count, 2 * Limits.REQUEST_WRITES));
-            if (room == null) {
-                throw new Failure(
-                        Failure.Kind.OVERLOADED, "other requests' writes fill the memory that this node has for them");
-            }
-            return Done.now().thenCompose(ready -> answer.get()).whenComplete((reply, error) -> room.release());
-        });
+        boolean keyed = call.header(IdempotencyKey.HEADER) != null;
+        return offload.run(call.body().length / 16, lines::getAsInt).thenCompose(count -> memory.forLines(count, keyed, answer));
     }
 
     /** An update that returns its document is a read as well. */
@@ -220,7 +210,7 @@ public final class ActionEndpoints {
                         answerByNs,
                         call.body().length,
                         call.arrival().maySend()))
-                .thenCompose(request -> writer.write(request)
+                .thenCompose(request -> memory.forSources(request, () -> writer.write(request)
                         .thenCompose(acks -> refresh.equals("false")
                                 ? completedFuture(true)
                                 : loop.within(writer.timeToAnswer(request), "the refresh", documents.reveal(acks))
@@ -233,6 +223,6 @@ public final class ActionEndpoints {
                             return offload.run(
                                     (long) ITEM_BYTES * request.items().size(),
                                     () -> render.apply(request.items(), context));
-                        }));
+                        })));
     }
 }

@@ -1,0 +1,69 @@
+package dev.shardlog.gateway.documents;
+
+import dev.shardlog.protocol.Limits;
+import dev.shardlog.query.DocumentClient;
+import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
+import dev.shardlog.runtime.Loop;
+import dev.shardlog.runtime.MemoryQueue;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What the open requests of the document API take beside their bodies, whose bytes say little of it. It lives on the loop. */
+final class WriteMemory {
+    /** From its parsing to its answer, an action takes about a kilobyte beside its document, and most have two lines. */
+    private static final int HEAP_PER_LINE = 640;
+
+    private final Loop loop;
+    private final MemoryQueue actions;
+    private final MemoryQueue sources;
+    private final long mostSourceBytes;
+
+    WriteMemory(Loop loop, DocumentClient documents) {
+        this.loop = loop;
+        this.actions = new MemoryQueue(loop, 2 * documents.memory().mostForOne());
+        // Less than an indexer with the same heap keeps, so that none is forgotten before it is asked for.
+        this.sources = new MemoryQueue(loop, documents.memory().mostForOne() / 2);
+        this.mostSourceBytes = documents.mostDetailBytes();
+    }
+
+    <T> CompletableFuture<T> forLines(int lines, boolean keyed, Supplier<CompletableFuture<T>> request) {
+        MemoryQueue.Grant room = actions.tryTake((long) HEAP_PER_LINE * Math.min(lines, 2 * Limits.REQUEST_WRITES));
+        if (room == null) {
+            throw refusal(keyed, "writes");
+        }
+        return holding(room, request);
+    }
+
+    /** A document's size is not known before its write is logged, so the request waits for room for the largest. */
+    <T> CompletableFuture<T> forSources(ActionWriter.Request writes, Supplier<CompletableFuture<T>> request) {
+        long count = writes.items().stream()
+                .filter(item -> item.action.source() != null)
+                .count();
+        CompletableFuture<MemoryQueue.Grant> turn =
+                sources.take(Math.min(count * Limits.DOCUMENT_BYTES, mostSourceBytes));
+        if (turn.isDone()) {
+            return turn.thenCompose(room -> holding(room, request));
+        }
+        // The writes need the other half of their time.
+        Duration patience = Duration.ofNanos(Math.max(0, writes.deadlineNs() - loop.nowNs()) / 2);
+        return loop.within(patience, "waiting for memory", turn)
+                .exceptionally(late -> {
+                    loop.detach(turn.thenAccept(MemoryQueue.Grant::release));
+                    throw refusal(writes.key() != null, "[_source]s");
+                })
+                .thenCompose(room -> holding(room, request));
+    }
+
+    private static <T> CompletableFuture<T> holding(MemoryQueue.Grant room, Supplier<CompletableFuture<T>> request) {
+        return Done.now().thenCompose(ready -> request.get()).whenComplete((answer, error) -> room.release());
+    }
+
+    /** A 429 says that the writes are not in the log, and with a key an earlier request may have logged them. */
+    private static Failure refusal(boolean keyed, String what) {
+        return new Failure(
+                keyed ? Failure.Kind.RETRYABLE : Failure.Kind.OVERLOADED,
+                "other requests' " + what + " fill the memory that this node has for them");
+    }
+}
