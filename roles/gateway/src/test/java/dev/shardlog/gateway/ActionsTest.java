@@ -201,7 +201,9 @@ class ActionsTest {
         try (Served small = new Served(2, Gateway.LIMITS, new SearchMemory(1 << 20))) {
             small.change(cluster -> cluster.holdAppends = true);
             List<CompletableFuture<Served.Answer>> open = Stream.generate(() -> small.start(
-                    "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN)).limit(fitting).toList();
+                            "POST", "/things/_bulk", bulk.getBytes(UTF_8), "Authorization", "Bearer " + Served.TOKEN))
+                    .limit(fitting)
+                    .toList();
             while (small.look(cluster -> cluster.heldAppends.size() < fitting)) {
                 assertThat(open).noneMatch(CompletableFuture::isDone);
             }

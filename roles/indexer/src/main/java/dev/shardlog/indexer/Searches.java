@@ -1,7 +1,5 @@
 package dev.shardlog.indexer;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.shardlog.index.columns.View;
 import dev.shardlog.index.search.Budget;
 import dev.shardlog.index.search.Finder;
@@ -13,7 +11,6 @@ import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.Plan;
 import dev.shardlog.query.model.Search;
 import dev.shardlog.query.model.SearchMemory;
-import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,7 +23,6 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOUtils;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
-import org.jspecify.annotations.Nullable;
 
 /** Runs searches on a few lanes. A search treats all its partitions as one index, so it keeps one list of hits. */
 final class Searches {
@@ -54,18 +50,17 @@ final class Searches {
     /** @param replicas gives them once they can answer */
     CompletableFuture<IndexerMessages.Surveyed> survey(
             IndexerMessages.SurveyPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(
-                        asked.asker(),
-                        replicas,
-                        (views, budget) -> finder.survey(
-                                views, updated(asked.search()), budget))
+        return run(asked.asker(), replicas, (views, budget) -> finder.survey(views, updated(asked.search()), budget))
                 .thenApply(counted -> new IndexerMessages.Surveyed(
                         counted, lanes.loadOf(asked.asker().token())));
     }
 
     CompletableFuture<IndexerMessages.Searched> search(
             IndexerMessages.SearchPartitions asked, Supplier<CompletableFuture<List<Replica>>> replicas) {
-        return run(asked.asker(), replicas, (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
+        return run(
+                        asked.asker(),
+                        replicas,
+                        (views, budget) -> finder.search(views, updated(asked.search()), asked.statistics(), budget))
                 .thenApply(found -> new IndexerMessages.Searched(
                         found, lanes.loadOf(asked.asker().token())));
     }

@@ -1,10 +1,10 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.query.IndexerMessages;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.JsonReply;
 import dev.shardlog.query.SearchParameters;
 import dev.shardlog.testkit.Wires;

@@ -33,7 +33,9 @@ public final class Finder {
     public IndexerMessages.Parts search(
             List<View> partitions, Search search, @Nullable Statistics statistics, Budget budget) throws IOException {
         List<SearchedSegment> segments = segmentsOf(partitions);
-        Scoring scoring = statistics == null ? new Scoring(TermCounter.of(segments, search, budget), null) : new Scoring(statistics, new TermCounter(segments, budget));
+        Scoring scoring = statistics == null
+                ? new Scoring(TermCounter.of(segments, search, budget), null)
+                : new Scoring(statistics, new TermCounter(segments, budget));
         HitFinder hits = new HitFinder(segments, search, workers, budget);
         Aggregator aggregator = new Aggregator(segments, search, workers, dictionaries, budget);
         int largestSegment = segments.isEmpty() ? 0 : segments.getFirst().maxDoc();

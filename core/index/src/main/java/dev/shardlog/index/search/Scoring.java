@@ -1,14 +1,11 @@
 package dev.shardlog.index.search;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.io.IOException;
-import static java.util.Objects.requireNonNull;
-
 import dev.shardlog.query.model.Fuzziness;
 import dev.shardlog.query.model.Statistics;
+import java.io.IOException;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectionStatistics;
@@ -16,6 +13,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.BM25Similarity;
 import org.apache.lucene.search.similarities.Similarity;
+import org.jspecify.annotations.Nullable;
 
 /** Scores with the statistics of the whole index, so that some partitions' scores compare with any others'. */
 final class Scoring implements Vocabulary {
@@ -68,7 +66,9 @@ final class Scoring implements Vocabulary {
 
     @Override
     public long frequency(Term term) throws IOException {
-        return since == null || statistics.hasCounted(term.field(), term.text()) ? counted(term) : since.frequency(term);
+        return since == null || statistics.hasCounted(term.field(), term.text())
+                ? counted(term)
+                : since.frequency(term);
     }
 
     private long counted(Term term) {

@@ -69,8 +69,8 @@ final class PlainSearcher {
 
     /** @param statistics the search's own, since those of large segments are estimates */
     List<Match> matches(Query query, Statistics statistics) {
-        IndexSearcher searcher =
-                new Scoring(statistics, null).searcherOf(reader.leaves().getFirst().reader());
+        IndexSearcher searcher = new Scoring(statistics, null)
+                .searcherOf(reader.leaves().getFirst().reader());
         try {
             return Arrays.stream(searcher.search(plain(query), products.size()).scoreDocs)
                     .map(hit -> new Match(products.get(hit.doc), hit.score))

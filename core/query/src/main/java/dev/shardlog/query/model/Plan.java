@@ -7,7 +7,6 @@ import dev.shardlog.documents.values.Json;
 import dev.shardlog.runtime.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -17,10 +17,8 @@ import dev.shardlog.host.HttpServer.Reply;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Limits;
 import dev.shardlog.query.DocumentClient;
-import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
-import dev.shardlog.runtime.MemoryQueue;
 import dev.shardlog.runtime.Offload;
 import dev.shardlog.runtime.Principal;
 import dev.shardlog.runtime.Principal.Right;
@@ -133,7 +131,8 @@ public final class ActionEndpoints {
     private CompletableFuture<Reply> withRoomFor(
             IntSupplier lines, ApiCall call, Supplier<CompletableFuture<Reply>> answer) {
         boolean keyed = call.header(IdempotencyKey.HEADER) != null;
-        return offload.run(call.body().length / 16, lines::getAsInt).thenCompose(count -> memory.forLines(count, keyed, answer));
+        return offload.run(call.body().length / 16, lines::getAsInt)
+                .thenCompose(count -> memory.forLines(count, keyed, answer));
     }
 
     /** An update that returns its document is a read as well. */
@@ -210,19 +209,27 @@ public final class ActionEndpoints {
                         answerByNs,
                         call.body().length,
                         call.arrival().maySend()))
-                .thenCompose(request -> memory.forSources(request, () -> writer.write(request)
-                        .thenCompose(acks -> refresh.equals("false")
-                                ? completedFuture(true)
-                                : loop.within(writer.timeToAnswer(request), "the refresh", documents.reveal(acks))
-                                        .handle((done, error) -> error == null))
-                        .thenCompose(confirmed -> {
-                            DocumentJson.Context context = new DocumentJson.Context(
-                                    metadata.state().layout().replicasOf(0).size(),
-                                    refresh.isEmpty() || refresh.equals("true"));
-                            request.items().forEach(item -> item.unrefreshed = !confirmed);
-                            return offload.run(
-                                    (long) ITEM_BYTES * request.items().size(),
-                                    () -> render.apply(request.items(), context));
-                        })));
+                .thenCompose(request -> memory.forSources(
+                        request,
+                        () -> writer.write(request)
+                                .thenCompose(acks -> refresh.equals("false")
+                                        ? completedFuture(true)
+                                        : loop.within(
+                                                        writer.timeToAnswer(request),
+                                                        "the refresh",
+                                                        documents.reveal(acks))
+                                                .handle((done, error) -> error == null))
+                                .thenCompose(confirmed -> {
+                                    DocumentJson.Context context = new DocumentJson.Context(
+                                            metadata.state()
+                                                    .layout()
+                                                    .replicasOf(0)
+                                                    .size(),
+                                            refresh.isEmpty() || refresh.equals("true"));
+                                    request.items().forEach(item -> item.unrefreshed = !confirmed);
+                                    return offload.run(
+                                            (long) ITEM_BYTES * request.items().size(),
+                                            () -> render.apply(request.items(), context));
+                                })));
     }
 }

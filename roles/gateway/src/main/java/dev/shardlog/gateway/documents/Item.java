@@ -86,8 +86,9 @@ final class Item {
             return ApiError.of(
                     500,
                     ApiError.of(Failure.unknown(applied)).error().type(),
-                    applied + ", but its [_source] is left out, since the documents that this request returns, or those of all"
- + " that are open, pass a limit; ask for it in fewer updates at once");
+                    applied
+                            + ", but its [_source] is left out, since the documents that this request returns, or those of all"
+                            + " that are open, pass a limit; ask for it in fewer updates at once");
         }
         return unrefreshed
                 ? unknown(applied + ", but the metadata did not store its refresh in time, so a search may miss it")
