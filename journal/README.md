@@ -120,7 +120,7 @@ those of the commit that it names. [The manual](../README.md#manual) describes t
 
 ## Bugs
 
-Each list says what a bug was and what found it.
+Each bug that was found in 0.3.0 has a file of its own in [bugs](bugs), named after its kind and number, such as [loss-1](bugs/loss-1.md). These lists have the earlier ones, and what found them.
 
 | By | Lists |
 |---|---|
