@@ -13,7 +13,8 @@ Nodes' connections do not count, and a request that is being answered keeps its 
 - Not decoding while busy. Netty's decoder reads on by itself when it has produced nothing, so the bytes pile up there instead.
 - A cap on connections alone. At the worst case for each, a heap of 1 GB would hold fewer than the 4,096 open reads that the manual allows.
 
-**The fix's own bug.** A new tester filled the bound with reads that wait at the tail, which are never closed, and locked writes and health out. Such reads now get 429 at three quarters of it: `readsThatWaitLeaveRoomForOtherRequests`.
+**The fix's own bugs.** A new tester filled the bound with reads that wait at the tail, which are never closed, and locked writes and health out. Such reads now get 429 at three quarters of it: `readsThatWaitLeaveRoomForOtherRequests`.
+The same tester had 24 Java clients send 12 MB each over a slow link. Closing the oldest large frame let none finish. The newest goes now, unless the oldest has had 10 s: `SeatsTest`.
 
 **Tests.** `HttpServerTest.unfinishedHeadersAreBounded`, `requestsThatWaitBehindAnAnswerAreBounded` and `strangersMakeRoomAndARequestInProgressKeepsItsConnection`, and
 `SocketNetworkTest.halfSentFramesAreBoundedAndCrowdOutNoNode`.

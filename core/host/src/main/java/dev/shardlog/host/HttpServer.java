@@ -94,7 +94,7 @@ public final class HttpServer implements AutoCloseable {
      * {@link Failure} that names the port if that is taken.
      */
     public HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Handler handler) {
-        this(loop, address, tls, limits, Seats.within(PART_OF_FILES), handler);
+        this(loop, address, tls, limits, Seats.within(loop, PART_OF_FILES), handler);
     }
 
     HttpServer(EventLoop loop, Address address, Tls tls, Limits limits, Seats seats, Handler handler) {

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -22,6 +23,9 @@ final class Seats {
 
     /** More than an ordinary request needs. */
     private static final int HEAVY_BYTES = 128 << 10;
+
+    /** How long a connection that holds much has to finish, before it goes ahead of newer ones. */
+    private static final Duration HEAVY_GRACE = Duration.ofSeconds(10);
 
     /** So many may be about to show a token, and do not go before idle ones. */
     private static final int NEWCOMERS = 64;
@@ -43,6 +47,7 @@ final class Seats {
         private final Channel channel;
         private final long ownBytes;
         private long bytes;
+        private long heavySinceNs;
         private boolean left;
 
         private Seat(Channel channel) {
@@ -65,8 +70,9 @@ final class Seats {
             idle.remove(this);
             list(idle, use == Use.IDLE);
             list(strangers, use == Use.STRANGER);
+            heavySinceNs = heavy.contains(this) ? heavySinceNs : clockNs.getAsLong();
             list(heavy, heldBytes > HEAVY_BYTES);
-            while (totalBytes > limitBytes && closeOne(heavy.isEmpty() ? leastNeeded() : heavy.getFirst())) {}
+            while (totalBytes > limitBytes && closeOne(heavy.isEmpty() ? leastNeeded() : heavyToClose())) {}
         }
 
         private void unlistAsBusy() {
@@ -102,6 +108,7 @@ final class Seats {
 
     private final LongSupplier limit;
     private final long limitBytes;
+    private final LongSupplier clockNs;
     private final SequencedSet<Seat> heavy = new LinkedHashSet<>();
     private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
     private final SequencedSet<Seat> idle = new LinkedHashSet<>();
@@ -111,17 +118,19 @@ final class Seats {
     private int count;
     private long totalBytes;
 
-    Seats(LongSupplier limit, long limitBytes) {
+    Seats(LongSupplier limit, long limitBytes, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.limit = limit;
         this.limitBytes = limitBytes;
     }
 
     /** Takes up to an eighth of the heap, and this part of the files that the process may open. */
-    static Seats within(double partOfFiles) {
+    static Seats within(EventLoop loop, double partOfFiles) {
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return new Seats(
                 () -> (long) (partOfFiles * system.getMaxFileDescriptorCount()),
-                Math.max(LEAST_BYTES, Runtime.getRuntime().maxMemory() / 8));
+                Math.max(LEAST_BYTES, Runtime.getRuntime().maxMemory() / 8),
+                loop::nowNs);
     }
 
     /** Seats a new connection as a stranger. If nobody else can make room, it is closed. */
@@ -133,6 +142,13 @@ final class Seats {
         mostSeats = limit.getAsLong();
         while (count > mostSeats && closeOne(leastNeeded())) {}
         return seat;
+    }
+
+    /** The newest, so that senders of large requests who start together do not all cut each other off just before the end. */
+    private Seat heavyToClose() {
+        return clockNs.getAsLong() - heavy.getFirst().heavySinceNs > HEAVY_GRACE.toNanos()
+                ? heavy.getFirst()
+                : heavy.getLast();
     }
 
     private @Nullable Seat leastNeeded() {

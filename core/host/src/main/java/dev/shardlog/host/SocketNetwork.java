@@ -45,7 +45,7 @@ public final class SocketNetwork implements Network {
      * it is not for the loop's thread. Throws a {@link Failure} that names the port if that is taken.
      */
     public Address listen(Address address) {
-        return listen(address, Seats.within(PART_OF_FILES));
+        return listen(address, Seats.within(loop, PART_OF_FILES));
     }
 
     Address listen(Address address, Seats seats) {
