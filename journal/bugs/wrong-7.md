@@ -1,14 +1,16 @@
-# wrong-7: health and preflight judge by the wrong thing
+# wrong-7: health and preflight judged by the wrong thing
 
-**Open. No fix was tried.** Found by the log, guards and objects testers (models), on real processes.
+**Found by** the log, guards and objects testers (models), on real processes.
 
-| How it shows | Cause, by reading |
-|---|---|
-| Green while one broker gets no copies, for up to an hour | A writer gives up on a broker while the metadata is away, so it cannot cut. When both are back the placement is the same, and `SegmentPolicy` does not know that `QuorumAppender` has lost a link |
-| `wait` says green with a paused node, under a `timing_scale` | `WaitCommand.STEADY` is not scaled |
-| A sound outside bucket is refused as a way out of a dead bundled store | `Surveyor.obstacles` and `Room` judge every object log by the bundled store |
-| The certificate metric ignores an issuer that ends first | `Tls.node` reads only the node's own certificate |
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Green while one broker got no copies, for up to an hour | A writer gave up on a broker while the metadata was away. When both were back the placement was the same, so nothing ended the segment | An appender says that it lacks a copy, and its segment rolls | `AvailabilityTest.aGreenClusterWritesToThreeBrokers` |
+| `wait` said green with a paused node, under a `timing_scale` | Its 3 s were not scaled | Metadata members report `down_after_millis`, and `wait` outlasts that | `WaitCommandTest` |
+| A sound outside bucket was refused as a way out of a dead bundled store, and was red | Every object log was judged by the bundled store's liveness and room | Services and stores join with a hash of their access key (`BundledStore`) | `HealthTest.aBackendOnAnOutsideBucketIsNotJudgedByTheBundledStore` |
+| The certificate metric ignored an issuer that ends first | Only the node's own certificate was read | It follows the issuers, in the node's file and among its authorities | `TlsTest.aCertificateEndsWithItsIssuer` |
 
-**Test.** `AvailabilityTest.aGreenClusterWritesToThreeBrokers` is expected to fail, and shows the first. It passes if the metadata is not paused.
+**Looked at too.** Health, preflight and the refusals for full disks all go through `Surveyor.obstacles` and `Room`. Comparing endpoints was rejected, since a proxy before the bundled store would look like another bucket.
 
-**A starting point.** Let an appender say that it has lost a holder, and roll such a segment once that holder is trusted again.
+**Cost.** One more number in a member's row, which reads as unknown from older data.
+
+**Left.** An outside bucket whose access key equals the bundled store's is judged as before. `WaitCommandTest` checks the period, and only the case on real processes checks the whole command.

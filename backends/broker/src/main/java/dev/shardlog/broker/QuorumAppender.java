@@ -28,6 +28,7 @@ final class QuorumAppender implements Loglet.Appender {
     private long durable;
     private boolean closed;
     private boolean silent;
+private boolean lacksCopy;
 
     /** Calls {@code onUnsent} when there comes to be something to flush. */
     QuorumAppender(
@@ -56,6 +57,11 @@ final class QuorumAppender implements Loglet.Appender {
     @Override
     public long progressNs() {
         return median(answeredNs(links[0]), answeredNs(links[1]), answeredNs(links[2]));
+    }
+
+    @Override
+    public boolean lacksCopy() {
+        return lacksCopy;
     }
 
     /** A broker answers in turn, so as long as it answers at all, a long wait is a long queue. */
@@ -124,6 +130,7 @@ final class QuorumAppender implements Loglet.Appender {
             return;
         }
         links[index] = null;
+lacksCopy = true;
         link.detach(this);
         if (Arrays.stream(links).filter(Objects::nonNull).count() < Placements.QUORUM) {
             fallSilent();

@@ -1,5 +1,7 @@
 package dev.shardlog.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 
@@ -10,6 +12,7 @@ import dev.shardlog.runtime.Address;
  * @param http the base URL of a writer or an indexer; otherwise empty
  * @param format the highest format level that its release knows; 0 for 0.2.0 and earlier
  * @param retained whether a broker that is both removed and lost has yet to be let go, so that it may still come back
+ * @param bucketKey a hash of the access key that an object store takes, or that an object-log service uses; 0 if not known
  */
 public record Member(
         String name,
@@ -21,7 +24,7 @@ public record Member(
         long incarnation,
         Liveness liveness,
         int format,
-        boolean retained) {
+        boolean retained, long bucketKey) {
     /** One whose format {@link Membership} will fill in. */
     public Member(
             String name,
@@ -32,7 +35,7 @@ public record Member(
             String http,
             long incarnation,
             Liveness liveness) {
-        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false);
+        this(name, role, zone, backend, address, http, incarnation, liveness, 0, false, 0);
     }
 
     public boolean up() {
@@ -40,14 +43,19 @@ public record Member(
     }
 
     public Member with(long run, Liveness now) {
-        return new Member(name, role, zone, backend, address, http, run, now, format, false);
+        return new Member(name, role, zone, backend, address, http, run, now, format, false, bucketKey);
     }
 
     Member knowing(int highestFormat) {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained);
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained, bucketKey);
     }
 
     Member retain() {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true);
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey); }
+
+    /** @param accessKey null if credentials are found the usual AWS ways */
+    public Member usingBucketKey(@Nullable String accessKey) {
+        long hash = 2L * Objects.hashCode(accessKey) + 1;
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, retained, hash);
     }
 }

@@ -74,10 +74,9 @@ public final class Tls {
                         .trustManager(trust.managers())
                         .clientAuth(ClientAuth.OPTIONAL)),
                 build(SslContextBuilder.forServer(key, chain).trustManager(trust.managers())),
-                own.getNotAfter().toInstant());
-    }
+                trust.endOf(chain)); }
 
-    /** When the process's own certificate ends, if it has one. */
+/** When the process's own certificate ends, or one of its issuers if that is sooner. */
     public Optional<Instant> expiry() {
         return Optional.ofNullable(expiry);
     }

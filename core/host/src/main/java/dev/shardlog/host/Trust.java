@@ -1,5 +1,11 @@
 package dev.shardlog.host;
 
+import javax.security.auth.x500.X500Principal;
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,6 +29,28 @@ public final class Trust {
     /** Only the authorities in a PEM file, such as a cluster's {@code ca.pem}. */
     public static Trust of(Path pem) {
         return new Trust(Pem.certificates(pem));
+    }
+
+    /** When the first certificate ends on the path from a chain's own through its issuers, as far as they are known here. */
+    Instant endOf(List<X509Certificate> chain) {
+        List<X509Certificate> issuers = new ArrayList<>(chain.subList(1, chain.size()));
+        issuers.addAll(authorities);
+        X509Certificate step = chain.getFirst();
+        Instant end = step.getNotAfter().toInstant();
+        while (!authorities.contains(step)) {
+            X500Principal wanted = step.getIssuerX500Principal();
+            // An issuer that has been renewed may be listed twice.
+            Optional<X509Certificate> issuer = issuers.stream()
+                    .filter(candidate -> candidate.getSubjectX500Principal().equals(wanted))
+                    .max(Comparator.comparing(X509Certificate::getNotAfter));
+            if (issuer.isEmpty()) {
+                break;
+            }
+            issuers.removeIf(candidate -> candidate.getSubjectX500Principal().equals(wanted));
+            step = issuer.get();
+            end = Collections.min(List.of(end, step.getNotAfter().toInstant()));
+        }
+        return end;
     }
 
     public TrustManagerFactory managers() {

@@ -116,6 +116,11 @@ public final class OpenSegment implements Loglet.Listener {
         return appender.isFull();
     }
 
+    /** See {@link Loglet.Appender#lacksCopy}. */
+    public boolean lacksCopy() {
+        return appender.lacksCopy();
+    }
+
     /** See {@link Loglet.Appender#isQueued}. */
     public boolean isQueued() {
         return appender.isQueued();

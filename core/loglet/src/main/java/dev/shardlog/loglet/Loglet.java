@@ -38,6 +38,11 @@ public interface Loglet {
             return false;
         }
 
+        /** Whether it has given up on one of its servers, so that its blocks get a copy less than its placement says. */
+        default boolean lacksCopy() {
+            return false;
+        }
+
         /**
          * When the servers that have to confirm this segment last got on with this node's appends, to any segment, by
          * the loop's clock; {@link Long#MIN_VALUE} if that is not known. It tells a long queue from a dead backend.

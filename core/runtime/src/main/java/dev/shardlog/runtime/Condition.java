@@ -38,6 +38,9 @@ public record Condition(
     /** The CPU time of any node's process since it started. */
     public static final String CPU_MICROS = "cpu_micros";
 
+    /** The longest that a metadata member waits before it judges a silent node down. */
+    public static final String DOWN_AFTER_MILLIS = "down_after_millis";
+
     /** Present once any node's certificate has ended, so that no new connection to it can be made. */
     public static final String CERTIFICATE_ENDED = "certificate_ended";
 

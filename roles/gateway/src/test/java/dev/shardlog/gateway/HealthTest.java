@@ -1,5 +1,6 @@
 package dev.shardlog.gateway;
 
+import dev.shardlog.cluster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.Health;
@@ -224,5 +225,20 @@ class HealthTest {
         served.api.declareLost("indexer-2").join();
         assertThat(served.send("DELETE", "/_cluster/nodes/indexer-1", "").status())
                 .isEqualTo(409);
+    }
+
+    @Test
+    void aBackendOnAnOutsideBucketIsNotJudgedByTheBundledStore() {
+        served.change(cluster -> {
+            for (Member service : cluster.state.members(Role.OBJECT_LOG)) {
+                Member outside = service.with(9, service.liveness()).usingBucketKey("another");
+                cluster.apply(new MemberCommand.Join(outside, service.incarnation()));
+            }
+            cluster.cut(1, "objects");
+            cluster.checkpoint(1);
+            cluster.down("object-store-1", "object-store-2");
+            cluster.conditions.put("object-store-3", new Condition("", Map.of(Condition.FREE_BYTES, 0L)));
+        });
+        assertHealth(Color.YELLOW, "object-store-1 is down");
     }
 }

@@ -45,7 +45,7 @@ final class SettingsTest {
                                 old.incarnation() + 1,
                                 Liveness.UP,
                                 format,
-                                false),
+                                false, 0),
                         old.incarnation()));
             });
         });

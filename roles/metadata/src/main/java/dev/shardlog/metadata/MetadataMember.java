@@ -144,7 +144,7 @@ public final class MetadataMember {
         }
         return new Condition(
                 reason,
-                Map.of("mended_files", running == null ? 0 : running.store().mends()),
+                Map.of("mended_files", running == null ? 0 : running.store().mends(), Condition.DOWN_AFTER_MILLIS, loop.timings().patientSilence().toMillis()),
                 problems);
     }
 

@@ -142,7 +142,7 @@ final class SegmentPolicy {
             owned.lead(null);
             if (!log.isBridging()
                     && !log.current().isBroken()
-                    && isDueToRoll(log)
+                    && (log.current().lacksCopy() || isDueToRoll(log))
                     && metadata.reachable()
                     && pacer.admits()) {
                 log.roll();

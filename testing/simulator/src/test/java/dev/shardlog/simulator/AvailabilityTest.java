@@ -68,7 +68,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "wrong-7", failsWith = "new blocks on the broker that was given up")
     void aGreenClusterWritesToThreeBrokers() {
         Scene scene = new Scene(1, new SimCluster.Shape(1, 1, 1, 1, 3, 1, 0, Duration.ofDays(1)), BROKERS);
         scene.call(0).await();

@@ -1,5 +1,6 @@
 package dev.shardlog.node;
 
+import dev.shardlog.bucket.BucketConfig;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
@@ -103,6 +104,10 @@ public final class Host {
                     config.apiUrl(),
                     0,
                     Liveness.UP);
+            if (config.role() == Role.OBJECT_LOG || config.role() == Role.OBJECT_STORE) {
+                BucketConfig.Keys keys = node.bucket().keys();
+                self = self.usingBucketKey(keys == null ? null : keys.accessKey());
+            }
             presence = ProcessFigures.addTo(
                     new Membership(loop, metadata(), self).whenBarred(loop::fail),
                     loop,

@@ -1,5 +1,7 @@
 package dev.shardlog.node;
 
+import dev.shardlog.host.Pem;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,6 +160,19 @@ class TlsTest {
         Files.writeString(joint, Files.readString(dir.resolve("theirs/ca.pem")) + Files.readString(joint));
         Tls tls = node(Authority.open(dir.resolve("ours")), "127.0.0.1");
         assertEchoes(NODE.over(tls), listen(tls));
+    }
+
+    @Test
+    void aCertificateEndsWithItsIssuer() throws IOException {
+        ours.issue(List.of("127.0.0.1"), Duration.ofDays(5000), dir);
+        Path certificate = dir.resolve("node.pem");
+        Path issuer = dir.resolve("ours/ca.pem");
+        Instant end = Pem.certificates(issuer).getFirst().getNotAfter().toInstant();
+        assertThat(Tls.node(trust, certificate, dir.resolve("node.key")).expiry()).contains(end);
+
+        Files.writeString(certificate, Files.readString(certificate) + Files.readString(issuer));
+        Trust another = Trust.of(dir.resolve("theirs/ca.pem"));
+        assertThat(Tls.node(another, certificate, dir.resolve("node.key")).expiry()).contains(end);
     }
 
     private Tls node(Authority authority, String host) throws IOException {

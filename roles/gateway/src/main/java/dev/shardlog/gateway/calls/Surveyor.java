@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.calls;
 
+import dev.shardlog.cluster.BundledStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.BackendSpec;
@@ -116,9 +117,7 @@ public final class Surveyor {
 
     /** For each backend that cannot take writes, why not. */
     public Map<String, String> obstacles(ClusterState state) {
-        List<String> stores = state.settings().expected(Role.OBJECT_STORE);
-        long storesUp =
-                state.members(Role.OBJECT_STORE).stream().filter(Member::up).count();
+        
         Map<String, String> obstacles = new TreeMap<>();
         for (BackendSpec backend : state.backends().values()) {
             String prefix = "backend '" + backend.name() + "' cannot take writes: ";
@@ -127,8 +126,8 @@ public final class Surveyor {
                         .filter(member -> member.up() && member.backend().equals(backend.name()))
                         .count();
                 obstacles.put(backend.name(), prefix + "it has too few usable servers, with " + up + " up");
-            } else if (backend.servedBy() == Role.OBJECT_LOG && !stores.isEmpty() && 2 * storesUp <= stores.size()) {
-                obstacles.put(backend.name(), prefix + storesUp + " of " + stores.size() + " object stores are up");
+            } else {
+ BundledStore.obstacle(state, backend.name()).ifPresent(why -> obstacles.put(backend.name(), prefix + why));
             }
         }
         return obstacles;

@@ -1,5 +1,6 @@
 package dev.shardlog.gateway.operate;
 
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.client.api.Sizes;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Holdback;
@@ -25,7 +26,7 @@ final class Room {
     Room(ClusterState state, Map<String, Condition> conditions, String backend) {
         this.state = state;
         this.backend = backend;
-        boolean inBucket = state.backend(backend).servedBy() == Role.OBJECT_LOG;
+        boolean inStore = BundledStore.holds(state, backend);
         for (Member member : state.members().values()) {
             Long free = conditions
                     .getOrDefault(member.name(), Condition.STARTING)
@@ -33,7 +34,7 @@ final class Room {
                     .get(Condition.FREE_BYTES);
             if (free != null
                     && member.up()
-                    && (inBucket
+                    && (inStore
                             ? member.role() == Role.OBJECT_STORE
                             : member.backend().equals(backend))) {
                 freeBytes.put(member.name(), free);

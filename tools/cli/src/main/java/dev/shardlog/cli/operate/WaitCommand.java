@@ -1,5 +1,8 @@
 package dev.shardlog.cli.operate;
 
+import dev.shardlog.runtime.Condition;
+import dev.shardlog.client.api.Status;
+import java.util.List;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.Health;
@@ -14,8 +17,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "wait", description = "Wait until the cluster is green, so that the next node may be stopped.")
 public final class WaitCommand extends CliCommand {
-    /** Longer than it takes to notice a stopped node, so that the green from before a restart does not count. */
-    private static final Duration STEADY = Duration.ofSeconds(3);
+    private static final Duration LEAST_STEADY = Duration.ofSeconds(3);
 
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration TELL_GAP = Duration.ofSeconds(10);
@@ -32,6 +34,7 @@ public final class WaitCommand extends CliCommand {
             long startNs = System.nanoTime();
             long toldNs = startNs;
             long notGreenNs = startNs;
+Duration steady = LEAST_STEADY;
             while (true) {
                 Health health = HttpApi.await(api.healthOrRed());
                 long nowNs = System.nanoTime();
@@ -45,12 +48,27 @@ public final class WaitCommand extends CliCommand {
                         out.println("  still " + state);
                         toldNs = nowNs;
                     }
-                } else if (nowNs - notGreenNs > STEADY.toNanos()) {
-                    out.println("The cluster is green.");
-                    return;
+                } else if (nowNs - notGreenNs > steady.toNanos()) {
+                    Status status = HttpApi.await(api.status());
+                    steady = steadyFor(status.nodes());
+                    if (status.health().status() != Health.Color.GREEN) {
+                        notGreenNs = nowNs;
+                    } else if (nowNs - notGreenNs > steady.toNanos()) {
+                        out.println("The cluster is green.");
+                        return;
+                    }
                 }
                 Thread.sleep(POLL);
             }
         }
+    }
+
+    /** A fifth longer than it takes to notice a stopped node, so that the green from before a restart does not count. */
+    static Duration steadyFor(List<Status.NodeView> nodes) {
+        long millis = nodes.stream()
+                .mapToLong(node -> node.figures().getOrDefault(Condition.DOWN_AFTER_MILLIS, 0L))
+                .max()
+                .orElse(0);
+        return Duration.ofMillis(Math.max(LEAST_STEADY.toMillis(), millis + millis / 5));
     }
 }
