@@ -1,12 +1,17 @@
-# hang-3: idle shards are taken from a live writer while their backend is dead
+# hang-3: idle shards were taken from a live writer while their backend was dead
 
-**Open. No fix was tried.** Found by the log and leads testers (models), on real processes.
+**Found by** the log and leads testers (models), on real processes.
 
-**How it shows.** The object log dies while nobody writes, so no shard falls back. The balancer, or `remove` of a writer, then moves the shards. They close until the backend returns, and `rollback` hangs.
+**How it showed.** The object log died while nobody wrote, so no shard fell back. The balancer, or `remove` of a writer, then moved the shards. They closed until the backend returned, and `rollback` hung.
 
-**Cause, by reading.** A move is a takeover, which must seal the open segment; only the present owner can leave it without asking. `Balancer.isMovable` does not ask whether the backend answers, `Fitness` marks a writer
-as fit when nobody reaches the backend, and `MemberCommand.Dismiss` moves a writer's shards at once.
+**Cause.** A move is a takeover, which must seal the open segment; only the present owner can leave it without asking. The balancer did not ask whether the backend answers, and `Dismiss` moved a writer's shards at once.
 
-**Test.** `AvailabilityTest.aWriterThatIsRemovedKeepsItsShardsUntilTheyHaveLeftADeadBackend` is expected to fail. It passes without the removal.
+**Fix.** Both ask `TakeoverOutlook`. It needs two of the segment's brokers in their first run that answer the heir, or a service that answers it and has a fit bucket. A running writer that is removed keeps each shard until then, and `Handover` moves it.
 
-**A starting point.** Move a live writer's shard only to a writer that has just reached its backend, as `Handover` does, and let a leaving writer keep the others until then.
+**Looked at too.** `Handover`'s other moves take a shard only from a writer that cannot write. A writer that restarts or is judged down has lost its means to leave the backend anyway.
+
+**Tests.** `AvailabilityTest.aWriterThatIsRemovedKeepsItsShardsUntilTheyHaveLeftADeadBackend` and `theBalancerLeavesIdleShardsOnADeadBackendWithTheirWriter`.
+
+**Cost.** While a backend is dead or its bucket is unfit, its shards are not balanced, and `remove` of their writer waits. Stopping that writer moves them regardless.
+
+**Left.** A backend that dies just before a move is not yet known to be dead: for about half a second, or up to 15 s for an outside bucket that nobody writes to.

@@ -28,7 +28,7 @@ final class QuorumAppender implements Loglet.Appender {
     private long durable;
     private boolean closed;
     private boolean silent;
-private boolean lacksCopy;
+    private boolean lacksCopy;
 
     /** Calls {@code onUnsent} when there comes to be something to flush. */
     QuorumAppender(
@@ -130,7 +130,7 @@ private boolean lacksCopy;
             return;
         }
         links[index] = null;
-lacksCopy = true;
+        lacksCopy = true;
         link.detach(this);
         if (Arrays.stream(links).filter(Objects::nonNull).count() < Placements.QUORUM) {
             fallSilent();

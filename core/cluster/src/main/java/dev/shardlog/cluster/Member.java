@@ -1,9 +1,9 @@
 package dev.shardlog.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest run of a node.
@@ -24,7 +24,8 @@ public record Member(
         long incarnation,
         Liveness liveness,
         int format,
-        boolean retained, long bucketKey) {
+        boolean retained,
+        long bucketKey) {
     /** One whose format {@link Membership} will fill in. */
     public Member(
             String name,
@@ -47,11 +48,13 @@ public record Member(
     }
 
     Member knowing(int highestFormat) {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained, bucketKey);
+        return new Member(
+                name, role, zone, backend, address, http, incarnation, liveness, highestFormat, retained, bucketKey);
     }
 
     Member retain() {
-        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey); }
+        return new Member(name, role, zone, backend, address, http, incarnation, liveness, format, true, bucketKey);
+    }
 
     /** @param accessKey null if credentials are found the usual AWS ways */
     public Member usingBucketKey(@Nullable String accessKey) {

@@ -14,7 +14,10 @@ final class Ownership {
         draft.shards().replaceAll(shard -> shard.owner().equals(writer) ? shard.ownedBy(writer) : shard);
     }
 
-    /** Spreads the shards that have no running owner over the running writers with the fewest. */
+    /**
+     * Spreads the shards that have no running owner over the running writers with the fewest. One that is leaving keeps its shards
+     * until the metadata leader has found a writer that could take each over.
+     */
     static void adoptOrphans(Draft draft) {
         NavigableMap<String, Integer> counts = new TreeMap<>();
         for (Member member : draft.members().values()) {
@@ -29,7 +32,8 @@ final class Ownership {
         }
         draft.shards().forEach(shard -> counts.computeIfPresent(shard.owner(), (name, count) -> count + 1));
         draft.shards().replaceAll(shard -> {
-            if (counts.containsKey(shard.owner())) {
+            Member owner = draft.members().get(shard.owner());
+            if (counts.containsKey(shard.owner()) || (owner != null && owner.up() && !draft.replaysOldLog())) {
                 return shard;
             }
             String lightest = Collections.min(counts.entrySet(), Map.Entry.comparingByValue())

@@ -74,9 +74,10 @@ public final class Tls {
                         .trustManager(trust.managers())
                         .clientAuth(ClientAuth.OPTIONAL)),
                 build(SslContextBuilder.forServer(key, chain).trustManager(trust.managers())),
-                trust.endOf(chain)); }
+                trust.endOf(chain));
+    }
 
-/** When the process's own certificate ends, or one of its issuers if that is sooner. */
+    /** When the process's own certificate ends, or one of its issuers if that is sooner. */
     public Optional<Instant> expiry() {
         return Optional.ofNullable(expiry);
     }

@@ -1,19 +1,19 @@
 package dev.shardlog.host;
 
-import javax.security.auth.x500.X500Principal;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.time.Instant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
 
 /** The certificate authorities whose word is taken for who is at the other end of a TLS connection. */
 public final class Trust {

@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
  * @param unwritable the shards of a writer that have an open segment, and yet acknowledge nothing
  * @param copies the partitions of an indexer
+ * @param missed the servers that are up, and do not answer this writer
  */
 public record Condition(
         String waitingFor,
         Map<String, Long> figures,
         List<String> problems,
         List<Integer> unwritable,
-        List<Copy> copies) {
+        List<Copy> copies,
+        List<String> missed) {
     /**
      * An indexer's copy of one partition.
      *
@@ -65,6 +67,15 @@ public record Condition(
         this(waitingFor, figures, problems, unwritable, List.of());
     }
 
+    public Condition(
+            String waitingFor,
+            Map<String, Long> figures,
+            List<String> problems,
+            List<Integer> unwritable,
+            List<Copy> copies) {
+        this(waitingFor, figures, problems, unwritable, copies, List.of());
+    }
+
     /** The same, with more figures and problems. */
     public Condition with(Map<String, Long> moreFigures, List<String> moreProblems) {
         if (moreFigures.isEmpty() && moreProblems.isEmpty()) {
@@ -77,7 +88,8 @@ public record Condition(
                 all,
                 Stream.concat(problems.stream(), moreProblems.stream()).toList(),
                 unwritable,
-                copies);
+                copies,
+                missed);
     }
 
     public boolean ready() {

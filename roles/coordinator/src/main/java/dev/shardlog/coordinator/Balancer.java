@@ -5,11 +5,11 @@ import dev.shardlog.cluster.Command;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.TakeoverOutlook;
 import dev.shardlog.runtime.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -56,7 +57,7 @@ final class Balancer {
     private Balancer() {}
 
     static boolean isEven(ClusterState state) {
-        return moves(state, writer -> true).isEmpty();
+        return moves(state, writer -> true, (shard, heir) -> true).isEmpty();
     }
 
     /** Only writers that the metadata leader has marked as {@link Condition#FIT} take part. */
@@ -67,7 +68,8 @@ final class Balancer {
                                 .getOrDefault(writer, Condition.STARTING)
                                 .figures()
                                 .getOrDefault(Condition.FIT, 0L)
-                        == 1);
+                        == 1,
+                new TakeoverOutlook(state, node -> conditions.getOrDefault(node, Condition.STARTING))::isGood);
         List<MemberCommand.Assign.Move> due = paced(state, moves);
         return due.isEmpty() ? Optional.empty() : Optional.of(new MemberCommand.Assign(due));
     }
@@ -92,7 +94,8 @@ final class Balancer {
      * A move is a takeover, which needs the shard's backend. So a shard in the middle of a switch stays where it is: its
      * present writer may be the only one that can get it out of a dead backend.
      */
-    private static List<MemberCommand.Assign.Move> moves(ClusterState state, Predicate<String> trusted) {
+    private static List<MemberCommand.Assign.Move> moves(
+            ClusterState state, Predicate<String> trusted, BiPredicate<Shard, String> canTake) {
         int[] weights = Heat.weights(state);
         Map<String, Hand> hands = new TreeMap<>();
         state.members(Role.WRITER).stream()
@@ -106,8 +109,8 @@ final class Balancer {
         }
         List<MemberCommand.Assign.Move> moves = new ArrayList<>();
         // Hot shards move only to part from each other. The rest then make room around them.
-        level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, moves);
-        level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, moves);
+        level(hands.values(), hand -> hand.movableHot, hand -> hand.hot, canTake, moves);
+        level(hands.values(), hand -> hand.movableCool, hand -> hand.weight, canTake, moves);
         return moves;
     }
 
@@ -116,6 +119,7 @@ final class Balancer {
             Collection<Hand> hands,
             Function<Hand, Deque<Shard>> movable,
             ToLongFunction<Hand> measure,
+            BiPredicate<Shard, String> canTake,
             List<MemberCommand.Assign.Move> moves) {
         Comparator<Hand> order = Comparator.comparingLong(measure).thenComparingLong(hand -> hand.weight);
         while (true) {
@@ -126,15 +130,23 @@ final class Balancer {
             if (most == null) {
                 return;
             }
-            Hand least = Collections.min(hands, order);
-            if (measure.applyAsLong(most) - measure.applyAsLong(least) <= 1) {
+            List<Hand> lighter = hands.stream()
+                    .filter(hand -> measure.applyAsLong(most) - measure.applyAsLong(hand) > 1)
+                    .sorted(order)
+                    .toList();
+            if (lighter.isEmpty()) {
                 return;
             }
             Shard moved = movable.apply(most).removeLast();
-            most.count(moved, -1);
-            least.take(moved, false);
-            moves.add(
-                    new MemberCommand.Assign.Move(moved.number(), moved.chain().epoch(), least.writer));
+            lighter.stream()
+                    .filter(heir -> canTake.test(moved, heir.writer))
+                    .findFirst()
+                    .ifPresent(heir -> {
+                        most.count(moved, -1);
+                        heir.take(moved, false);
+                        moves.add(new MemberCommand.Assign.Move(
+                                moved.number(), moved.chain().epoch(), heir.writer));
+                    });
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.shardlog.gateway;
 
-import dev.shardlog.cluster.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.client.api.Health;
@@ -8,6 +7,7 @@ import dev.shardlog.client.api.Health.Color;
 import dev.shardlog.client.api.Status;
 import dev.shardlog.cluster.ChainCommand;
 import dev.shardlog.cluster.HistoryEvent;
+import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.log.Chain;

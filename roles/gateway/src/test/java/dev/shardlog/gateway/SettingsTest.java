@@ -45,7 +45,8 @@ final class SettingsTest {
                                 old.incarnation() + 1,
                                 Liveness.UP,
                                 format,
-                                false, 0),
+                                false,
+                                0),
                         old.incarnation()));
             });
         });

@@ -1,8 +1,11 @@
 package dev.shardlog.metadata;
 
+import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
+import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.TakeoverOutlook;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
@@ -29,6 +32,8 @@ final class Fitness {
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(3);
     private static final Duration LONGEST_PROBATION = Duration.ofSeconds(24);
 
+    private record Attempt(int epoch, long sinceNs) {}
+
     private final Loop loop;
     private final Timings timings;
     private final Duration tick;
@@ -41,6 +46,9 @@ final class Fitness {
 
     /** The run of each writer that its standing is about. A restart is no relapse. */
     private final Map<String, Long> runs = new HashMap<>();
+
+    /** By shard, the last takeover that was seen under way. */
+    private final Map<Integer, Attempt> takeovers = new HashMap<>();
 
     private boolean moving;
 
@@ -66,7 +74,7 @@ final class Fitness {
             annotated.computeIfPresent(node.name(), (name, said) -> said.with(Map.of(), dialProblems(node)));
         }
         List<Handover.Writer> writers = writers();
-        Handover handover = new Handover(feed.state(), timings, writers);
+        Handover handover = new Handover(outlook(), timings, writers);
         for (Handover.Writer writer : writers) {
             List<String> missed = handover.missedBy(writer);
             boolean fit = writer.alert() && !writer.undialable() && writer.trusted() && missed.isEmpty();
@@ -118,8 +126,8 @@ final class Fitness {
             }
         }
         List<Handover.Writer> writers = writers();
-        Handover handover = new Handover(feed.state(), timings, writers);
-        List<MemberCommand.Assign.Move> moves = handover.moves();
+        Handover handover = new Handover(outlook(), timings, writers);
+        List<MemberCommand.Assign.Move> moves = handover.moves(this::isStuck);
         Map<String, Long> losses = moves.stream()
                 .collect(Collectors.groupingBy(
                         move -> feed.state().shard(move.shard()).owner(), TreeMap::new, Collectors.counting()));
@@ -134,7 +142,8 @@ final class Fitness {
         }
         if (!moves.isEmpty() && !moving) {
             writers.stream()
-                    .filter(writer -> losses.containsKey(writer.name()))
+                    .filter(writer ->
+                            losses.containsKey(writer.name()) && !feed.state().isLeaving(writer.name()))
                     .forEach(writer -> LOG.warn(
                             "{} shards leave {}: {}",
                             losses.get(writer.name()),
@@ -143,6 +152,24 @@ final class Fitness {
             moving = true;
             loop.after(consensus.commit(new MemberCommand.Assign(moves), null), () -> moving = false);
         }
+    }
+
+    private TakeoverOutlook outlook() {
+        ClusterState state = feed.state();
+        return new TakeoverOutlook(state, name -> {
+            Member node = state.members().get(name);
+            Condition said = node == null ? null : heartbeats.of(node).condition();
+            return said == null ? Condition.STARTING : said;
+        });
+    }
+
+    private boolean isStuck(Shard shard) {
+        if (shard.isOpen()) {
+            return false;
+        }
+        Attempt seen = new Attempt(shard.chain().epoch(), loop.awakeNs());
+        Attempt first = takeovers.merge(shard.number(), seen, (old, now) -> old.epoch() == now.epoch() ? old : now);
+        return loop.hasBeenAwake(first.sinceNs(), timings.patientSilence());
     }
 
     private List<Handover.Writer> writers() {
@@ -170,6 +197,7 @@ final class Fitness {
         if (writer.undialable()) {
             return "it cannot be called";
         }
+        missed = missed.isEmpty() ? writer.condition().missed() : missed;
         return missed.isEmpty() ? "its writes are not confirmed" : "it does not reach " + String.join(" or ", missed);
     }
 

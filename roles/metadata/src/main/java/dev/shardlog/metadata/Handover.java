@@ -5,6 +5,7 @@ import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.MemberCommand.Assign.Move;
 import dev.shardlog.cluster.Shard;
+import dev.shardlog.cluster.TakeoverOutlook;
 import dev.shardlog.cluster.Traffic;
 import dev.shardlog.log.Segment;
 import dev.shardlog.runtime.Condition;
@@ -30,6 +31,8 @@ import java.util.function.Predicate;
  * <tr><td>reaches no backend to write to, or not one that its takeover needs</td><td>the same</td></tr>
  * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
+ * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
+ * <tr><td>is leaving</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
  * </table>
  */
 final class Handover {
@@ -49,9 +52,11 @@ final class Handover {
     private final ClusterState state;
     private final Timings timings;
     private final List<Writer> writers;
+    private final TakeoverOutlook outlook;
 
-    Handover(ClusterState state, Timings timings, List<Writer> writers) {
-        this.state = state;
+    Handover(TakeoverOutlook outlook, Timings timings, List<Writer> writers) {
+        this.outlook = outlook;
+        this.state = outlook.state();
         this.timings = timings;
         this.writers = writers;
     }
@@ -69,10 +74,13 @@ final class Handover {
         return writers.stream().anyMatch(other -> outreaches(other, writer, backend, timings.linkSilence()));
     }
 
-    List<Move> moves() {
+    /** @param isStuck whether a shard's takeover has lasted for long */
+    List<Move> moves(Predicate<Shard> isStuck) {
         Map<String, Writer> troubled = new HashMap<>();
         for (Writer writer : writers) {
             if (writer.undialable()
+                    || state.isLeaving(writer.name())
+                    || !writer.condition().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
                     || !writer.condition().unwritable().isEmpty()) {
                 troubled.put(writer.name(), writer);
@@ -89,16 +97,19 @@ final class Handover {
         for (Shard shard : state.shards()) {
             Writer owner = troubled.get(shard.owner());
             if (owner != null) {
-                writers.stream().filter(heirsOf(shard, owner)).min(best).ifPresent(heir -> {
-                    counts.merge(heir.name(), 1, Integer::sum);
-                    moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
-                });
+                writers.stream()
+                        .filter(heirsOf(shard, owner, isStuck.test(shard)))
+                        .min(best)
+                        .ifPresent(heir -> {
+                            counts.merge(heir.name(), 1, Integer::sum);
+                            moves.add(new Move(shard.number(), shard.chain().epoch(), heir.name()));
+                        });
             }
         }
         return moves;
     }
 
-    private Predicate<Writer> heirsOf(Shard shard, Writer owner) {
+    private Predicate<Writer> heirsOf(Shard shard, Writer owner, boolean isStuck) {
         Set<String> needed = new TreeSet<>(Set.of(shard.backend()));
         shard.chain().unended().stream().map(Segment::backend).forEach(needed::add);
         boolean isStranded = shard.isOpen()
@@ -107,12 +118,20 @@ final class Handover {
                         .map(BackendSpec::name)
                         .noneMatch(backend -> reaches(owner, backend))
                 : !needed.stream().allMatch(backend -> reaches(owner, backend));
+        if (state.isLeaving(owner.name()) && !shard.isOpen()) {
+            // Its owner cannot leave the backend either, so any other writer is as good.
+            return heir -> heir.alert() && !heir.undialable() && !state.isLeaving(heir.name());
+        }
         boolean isUnwritable = owner.condition().unwritable().contains(shard.number());
         return heir -> !heir.name().equals(owner.name())
                 && !heir.undialable()
                 && !state.isLeaving(heir.name())
                 && needed.stream().allMatch(backend -> hasJustReached(heir, backend))
                 && (owner.undialable()
+                        || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
+                        || (isStuck
+                                && outlook.holdersMissed(shard, heir.name())
+                                        < outlook.holdersMissed(shard, owner.name()))
                         || (isStranded
                                 && needed.stream()
                                         .anyMatch(backend -> outreaches(heir, owner, backend, timings.linkSilence())))

@@ -144,7 +144,11 @@ public final class MetadataMember {
         }
         return new Condition(
                 reason,
-                Map.of("mended_files", running == null ? 0 : running.store().mends(), Condition.DOWN_AFTER_MILLIS, loop.timings().patientSilence().toMillis()),
+                Map.of(
+                        "mended_files",
+                        running == null ? 0 : running.store().mends(),
+                        Condition.DOWN_AFTER_MILLIS,
+                        loop.timings().patientSilence().toMillis()),
                 problems);
     }
 

@@ -15,14 +15,18 @@ import java.util.Map;
 
 /**
  * Measures whether this writer reaches each backend's servers, even while it has nothing to write. That tells a bad link,
- * which another writer may not have, from a bad backend. It knocks at the few servers that answered last, and at all of
- * them once those fall silent.
+ * which another writer may not have, from a bad backend. It knocks at the few servers that answered last, at those that owe an
+ * answer and at one other in turn, and at all of them once the few fall silent.
  */
 final class Contacts {
     private final class Link {
         /** By server, on the clock that stands still in a pause. */
         final Map<String, Long> answeredNs = new HashMap<>();
 
+        /** By server, when the first knock was sent that no answer has followed. */
+        final Map<String, Long> awaitedNs = new HashMap<>();
+
+        int turn;
         long heardNs = loop.awakeNs();
         long sinceNs = heardNs;
         boolean everHeard;
@@ -65,6 +69,21 @@ final class Contacts {
         linkTo(backend).heard(loop.awakeNs());
     }
 
+    /** The servers that are up, and have been silent for a while or have never answered. */
+    List<String> missed() {
+        return metadata.state().members().values().stream()
+                .filter(server -> server.up() && !server.backend().isEmpty())
+                .filter(server -> {
+                    Link link = linkTo(server.backend());
+                    Long sinceNs = link.awaitedNs.get(server.name());
+                    return !link.answeredNs.containsKey(server.name())
+                            || (sinceNs != null
+                                    && loop.hasBeenAwake(sinceNs, loop.timings().linkSilence()));
+                })
+                .map(Member::name)
+                .toList();
+    }
+
     void report(Map<String, Long> figures) {
         links.forEach((backend, link) -> link.contact().report(backend, figures));
     }
@@ -83,7 +102,16 @@ final class Contacts {
                 .toList();
         boolean calm = link.contact()
                 .isWithin(loop.timings().knockGap().multipliedBy(3).dividedBy(2));
-        for (Member server : calm ? servers.stream().limit(backend.quorum() + 1).toList() : servers) {
+        int few = backend.quorum() + 1;
+        String inTurn = servers.isEmpty()
+                ? ""
+                : servers.stream().map(Member::name).sorted().toList().get(Math.floorMod(link.turn++, servers.size()));
+        for (int rank = 0; rank < servers.size(); rank++) {
+            Member server = servers.get(rank);
+            if (calm && rank >= few && !server.name().equals(inTurn) && !link.awaitedNs.containsKey(server.name())) {
+                continue;
+            }
+            link.awaitedNs.putIfAbsent(server.name(), loop.awakeNs());
             loop.when(
                     Knocks.at(network, server.address(), loop.timings().backendSilence()),
                     done -> answered(link, server, backend.quorum()),
@@ -93,6 +121,7 @@ final class Contacts {
 
     private void answered(Link link, Member server, int quorum) {
         link.answeredNs.put(server.name(), loop.awakeNs());
+        link.awaitedNs.remove(server.name());
         link.answeredNs.values().stream()
                 .sorted(Comparator.reverseOrder())
                 .skip(quorum - 1)

@@ -212,7 +212,7 @@ public final class Writer {
                 ? List.of()
                 : List.of("no backend confirms the writes of shards "
                         + ShardSet.format(silent.stream().sorted().toList()));
-        presence.report(new Condition(waitingFor, figures, problems, silent));
+        presence.report(new Condition(waitingFor, figures, problems, silent, List.of(), contacts.missed()));
     }
 
     /** Names the first shard that waits for each thing. */

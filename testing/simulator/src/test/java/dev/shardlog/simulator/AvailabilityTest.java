@@ -5,6 +5,7 @@ import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.MemberCommand;
+import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
@@ -31,7 +32,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2", failsWith = "shards leave a writer whose takeover lacks one link")
     void aTakeoverThatIsStuckOnOneLinkMovesToAnotherWriter() {
         Scene scene = withTwoWriters(4, BROKERS);
         scene.cluster.names().forEach(name -> scene.cluster.node(name).kill());
@@ -42,7 +42,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-3", failsWith = "shards fall back while their writer is being removed")
     void aWriterThatIsRemovedKeepsItsShardsUntilTheyHaveLeftADeadBackend() {
         Scene scene = withTwoWriters(2, OBJECTS);
         scene.cluster.node("object-log-1").kill();
@@ -88,5 +87,42 @@ final class AvailabilityTest {
         assertThat(Rot.soundBlocks(scene.cluster.node("broker-2").disk()))
                 .as("new blocks on the broker that was given up")
                 .contains(new Rot.Key(scene.open(0).id(), scene.open(0).offsetOf(position), 1));
+    }
+
+    @Test
+    void theBalancerLeavesIdleShardsOnADeadBackendWithTheirWriter() {
+        Scene scene = withTwoWriters(6, OBJECTS);
+        scene.cluster.node("object-log-1").kill();
+        scene.runMillis(1000);
+        scene.cluster.add(Role.WRITER);
+        scene.runMillis(10_000);
+
+        assertEveryShardWrites(scene, "shards fall back after a writer was added");
+    }
+
+    @Test
+    void theBalancerGivesNoShardToAWriterThatMissesTwoOfItsBrokers() {
+        Scene scene = new Scene(1, new SimCluster.Shape(12, 3, 1, 1, 5, 1, 0, Duration.ofDays(1)), BROKERS);
+        String added = scene.cluster.add(Role.WRITER);
+        Partition.of(List.of(added), List.of("broker-2", "broker-4"), true).impose(scene.cluster);
+        SteadyWrites writes = new SteadyWrites(scene.cluster, scene.clients, Duration.ofMillis(200));
+        scene.runMillis(15_000);
+
+        assertThat(scene.cluster.state().shards())
+                .anyMatch(shard -> shard.owner().equals(added));
+        assertThat(writes.longestWait(scene.clients.allShards())).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    @KnownBug(id = "hang-2", failsWith = "shards leave a writer that only the metadata members can call")
+    void aWriterThatOnlyTheMetadataCanCallLosesItsShards() {
+        Scene scene = withTwoWriters(2, BROKERS);
+        scene.world
+                .wires()
+                .drop(message -> !message.answer()
+                        && message.to().equals("writer-2")
+                        && !message.from().startsWith("metadata"));
+
+        assertEveryShardWrites(scene, "shards leave a writer that only the metadata members can call");
     }
 }

@@ -1,9 +1,9 @@
 package dev.shardlog.node;
 
-import dev.shardlog.bucket.BucketConfig;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.shardlog.bucket.Bucket;
+import dev.shardlog.bucket.BucketConfig;
 import dev.shardlog.bucket.S3Bucket;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Membership;

@@ -1,7 +1,5 @@
 package dev.shardlog.node;
 
-import dev.shardlog.host.Pem;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import dev.shardlog.client.api.HttpApi;
 import dev.shardlog.host.Credentials;
 import dev.shardlog.host.EventLoop;
 import dev.shardlog.host.HttpServer;
+import dev.shardlog.host.Pem;
 import dev.shardlog.host.SocketNetwork;
 import dev.shardlog.host.Tls;
 import dev.shardlog.host.TlsTrial;
@@ -27,6 +26,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -168,11 +168,13 @@ class TlsTest {
         Path certificate = dir.resolve("node.pem");
         Path issuer = dir.resolve("ours/ca.pem");
         Instant end = Pem.certificates(issuer).getFirst().getNotAfter().toInstant();
-        assertThat(Tls.node(trust, certificate, dir.resolve("node.key")).expiry()).contains(end);
+        assertThat(Tls.node(trust, certificate, dir.resolve("node.key")).expiry())
+                .contains(end);
 
         Files.writeString(certificate, Files.readString(certificate) + Files.readString(issuer));
         Trust another = Trust.of(dir.resolve("theirs/ca.pem"));
-        assertThat(Tls.node(another, certificate, dir.resolve("node.key")).expiry()).contains(end);
+        assertThat(Tls.node(another, certificate, dir.resolve("node.key")).expiry())
+                .contains(end);
     }
 
     private Tls node(Authority authority, String host) throws IOException {

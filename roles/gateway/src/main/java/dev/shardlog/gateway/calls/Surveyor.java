@@ -1,9 +1,9 @@
 package dev.shardlog.gateway.calls;
 
-import dev.shardlog.cluster.BundledStore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.BackendSpec;
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
@@ -117,7 +117,7 @@ public final class Surveyor {
 
     /** For each backend that cannot take writes, why not. */
     public Map<String, String> obstacles(ClusterState state) {
-        
+
         Map<String, String> obstacles = new TreeMap<>();
         for (BackendSpec backend : state.backends().values()) {
             String prefix = "backend '" + backend.name() + "' cannot take writes: ";
@@ -127,7 +127,8 @@ public final class Surveyor {
                         .count();
                 obstacles.put(backend.name(), prefix + "it has too few usable servers, with " + up + " up");
             } else {
- BundledStore.obstacle(state, backend.name()).ifPresent(why -> obstacles.put(backend.name(), prefix + why));
+                BundledStore.obstacle(state, backend.name())
+                        .ifPresent(why -> obstacles.put(backend.name(), prefix + why));
             }
         }
         return obstacles;

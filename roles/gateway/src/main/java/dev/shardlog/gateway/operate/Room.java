@@ -1,7 +1,7 @@
 package dev.shardlog.gateway.operate;
 
-import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.client.api.Sizes;
+import dev.shardlog.cluster.BundledStore;
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Holdback;
 import dev.shardlog.cluster.Member;

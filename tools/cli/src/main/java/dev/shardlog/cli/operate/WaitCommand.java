@@ -1,16 +1,16 @@
 package dev.shardlog.cli.operate;
 
-import dev.shardlog.runtime.Condition;
-import dev.shardlog.client.api.Status;
-import java.util.List;
 import dev.shardlog.cli.common.CliCommand;
 import dev.shardlog.cli.common.ClusterAccess;
 import dev.shardlog.client.api.Health;
 import dev.shardlog.client.api.HttpApi;
+import dev.shardlog.client.api.Status;
+import dev.shardlog.runtime.Condition;
 import dev.shardlog.runtime.Failure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,7 +34,7 @@ public final class WaitCommand extends CliCommand {
             long startNs = System.nanoTime();
             long toldNs = startNs;
             long notGreenNs = startNs;
-Duration steady = LEAST_STEADY;
+            Duration steady = LEAST_STEADY;
             while (true) {
                 Health health = HttpApi.await(api.healthOrRed());
                 long nowNs = System.nanoTime();

@@ -15,8 +15,8 @@ final class WaitCommandTest {
     @ParameterizedTest
     @CsvSource({"1, 3", "5, 15"})
     void greenMustOutlastTheTimeToNoticeAStoppedNode(int scale, int seconds) {
-        Map<String, Long> figures =
-                Map.of(Condition.DOWN_AFTER_MILLIS, new Timings(scale).patientSilence().toMillis());
+        Map<String, Long> figures = Map.of(
+                Condition.DOWN_AFTER_MILLIS, new Timings(scale).patientSilence().toMillis());
         NodeView member = new NodeView("metadata-1", "metadata", "", "up", "", 0, "", figures);
         assertThat(WaitCommand.steadyFor(List.of(member))).isEqualTo(Duration.ofSeconds(seconds));
     }
