@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param problems what is wrong although the node may be serving, such as a slow disk. Each keeps health from green
  * @param unwritable the shards of a writer that have an open segment, and yet acknowledge nothing
  * @param copies the partitions of an indexer
- * @param missed the servers that are up, and do not answer this writer
+ * @param missed the servers and writers that are up, and do not answer this writer
  */
 public record Condition(
         String waitingFor,

@@ -16,6 +16,8 @@ import java.util.Set;
  * <pre>
  * | "SLSM": 4 | format: 4 | CRC32C of the rest: 4 | this record, in CBOR |
  * </pre>
+ *
+ * A later format adds its distance from the first to the checksum, so that a damaged number does not pass for one.
  */
 record SnapshotManifest(List<Entry> files) {
     private static final int MAGIC = 0x534c534d;
@@ -59,7 +61,8 @@ record SnapshotManifest(List<Entry> files) {
         int length = bytes.length - HEADER_BYTES;
         if (length < 0
                 || Bytes.getInt(bytes, 0) != MAGIC
-                || Bytes.getInt(bytes, 8) != Bytes.crc32c(bytes, HEADER_BYTES, length)) {
+                || Bytes.getInt(bytes, 8)
+                        != Bytes.crc32c(bytes, HEADER_BYTES, length) + Bytes.getInt(bytes, 4) - FORMAT) {
             throw Snapshot.unusable("a snapshot's manifest is damaged");
         }
         if (Bytes.getInt(bytes, 4) != FORMAT) {

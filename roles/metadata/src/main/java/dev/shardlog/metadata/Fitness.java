@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -70,6 +71,7 @@ final class Fitness {
     /** Adds the leader's findings to what the nodes have said of themselves. */
     Map<String, Condition> annotate(Map<String, Condition> conditions) {
         Map<String, Condition> annotated = new TreeMap<>(conditions);
+        Set<String> secluded = secluded();
         for (Member node : feed.state().members().values()) {
             annotated.computeIfPresent(node.name(), (name, said) -> said.with(Map.of(), dialProblems(node)));
         }
@@ -78,9 +80,12 @@ final class Fitness {
         for (Handover.Writer writer : writers) {
             List<String> missed = handover.missedBy(writer);
             boolean fit = writer.alert() && !writer.undialable() && writer.trusted() && missed.isEmpty();
-            List<String> problems = missed.stream()
-                    .map(backend -> "it does not reach backend '" + backend + "', which another writer does")
-                    .toList();
+            List<String> problems = new ArrayList<>();
+            missed.forEach(
+                    backend -> problems.add("it does not reach backend '" + backend + "', which another writer does"));
+            if (secluded.contains(writer.name())) {
+                problems.add("clients and other writers cannot call it");
+            }
             annotated.computeIfPresent(
                     writer.name(), (name, said) -> said.with(Map.of(Condition.FIT, fit ? 1L : 0L), problems));
         }
@@ -174,18 +179,39 @@ final class Fitness {
 
     private List<Handover.Writer> writers() {
         List<Handover.Writer> writers = new ArrayList<>();
+        Set<String> secluded = secluded();
         for (Member writer : feed.state().members(Role.WRITER)) {
             Condition said = heartbeats.of(writer).condition();
             if (writer.up() && said != null) {
                 writers.add(new Handover.Writer(
                         writer.name(),
                         said,
-                        dialFailure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
+                        dialFailure(writer).isPresent()
+                                || secluded.contains(writer.name())
+                                || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
                         isBeating(writer) && dials.answers(writer),
                         health.trusts(writer.name())));
             }
         }
         return writers;
+    }
+
+    /**
+     * The writers that clients do not reach, and that two other writers then missed too, or the only other. If that goes for all
+     * of them, none is worse than another.
+     */
+    private Set<String> secluded() {
+        List<Member> up =
+                feed.state().members(Role.WRITER).stream().filter(Member::up).toList();
+        TakeoverOutlook outlook = outlook();
+        Map<String, Long> misses = up.stream()
+                .flatMap(writer -> outlook.conditions().apply(writer.name()).missed().stream())
+                .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+        Set<String> secluded = up.stream()
+                .map(Member::name)
+                .filter(name -> misses.getOrDefault(name, 0L) >= Math.min(2, up.size() - 1))
+                .collect(Collectors.toSet());
+        return secluded.size() == up.size() ? Set.of() : secluded;
     }
 
     private Optional<String> dialFailure(Member node) {

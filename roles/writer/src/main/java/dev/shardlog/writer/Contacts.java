@@ -5,6 +5,7 @@ import dev.shardlog.cluster.Contact;
 import dev.shardlog.cluster.Knocks;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
+import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Loop;
 import dev.shardlog.runtime.Network;
 import java.time.Duration;
@@ -12,6 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Measures whether this writer reaches each backend's servers, even while it has nothing to write. That tells a bad link,
@@ -50,6 +54,8 @@ final class Contacts {
     private final Network network;
     private final Metadata metadata;
     private final Map<String, Link> links = new HashMap<>();
+    /** The writers that a client could not reach, and that have not answered this one since that time either. */
+    private final Map<String, Long> doubtedNs = new TreeMap<>();
 
     Contacts(Loop loop, Network network, Metadata metadata) {
         this.loop = loop;
@@ -69,8 +75,38 @@ final class Contacts {
         linkTo(backend).heard(loop.awakeNs());
     }
 
-    /** The servers that are up, and have been silent for a while or have never answered. */
+    /** Knocks at a writer that a client cannot reach, and goes on by itself until that one answers or is down. */
+    CompletableFuture<Done> knockFor(Member writer, Duration timeout) {
+        CompletableFuture<Done> knock = Knocks.at(network, writer.address(), timeout);
+        if (doubtedNs.putIfAbsent(writer.name(), loop.awakeNs()) == null) {
+            loop.schedule(loop.timings().linkSilence(), () -> knockAgain(writer.name()));
+        }
+        return knock.thenApply(done -> {
+            doubtedNs.remove(writer.name());
+            return done;
+        });
+    }
+
+    private void knockAgain(String name) {
+        Member writer = metadata.state().members().get(name);
+        if (writer == null || !writer.up()) {
+            doubtedNs.remove(name);
+        } else if (doubtedNs.containsKey(name)) {
+            loop.detach(knockFor(writer, loop.timings().backendSilence()));
+            loop.schedule(loop.timings().linkSilence(), () -> knockAgain(name));
+        }
+    }
+
+    /** The writers and servers that are up, and do not answer. */
     List<String> missed() {
+        Stream<String> writers = doubtedNs.entrySet().stream()
+                .filter(doubt ->
+                        loop.hasBeenAwake(doubt.getValue(), loop.timings().patientSilence()))
+                .map(Map.Entry::getKey);
+        return Stream.concat(writers, missedServers()).toList();
+    }
+
+    private Stream<String> missedServers() {
         return metadata.state().members().values().stream()
                 .filter(server -> server.up() && !server.backend().isEmpty())
                 .filter(server -> {
@@ -80,8 +116,7 @@ final class Contacts {
                             || (sinceNs != null
                                     && loop.hasBeenAwake(sinceNs, loop.timings().linkSilence()));
                 })
-                .map(Member::name)
-                .toList();
+                .map(Member::name);
     }
 
     void report(Map<String, Long> figures) {

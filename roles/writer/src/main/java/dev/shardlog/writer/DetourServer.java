@@ -2,7 +2,6 @@ package dev.shardlog.writer;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.shardlog.cluster.Knocks;
 import dev.shardlog.cluster.Member;
 import dev.shardlog.cluster.Metadata;
 import dev.shardlog.cluster.Role;
@@ -22,9 +21,11 @@ final class DetourServer {
 
     private final Network network;
     private final Metadata metadata;
+    private final Contacts contacts;
     private final String self;
 
-    DetourServer(Network network, Metadata metadata, String self) {
+    DetourServer(Network network, Metadata metadata, Contacts contacts, String self) {
+        this.contacts = contacts;
         this.network = network;
         this.metadata = metadata;
         this.self = self;
@@ -55,6 +56,6 @@ final class DetourServer {
         }
         return owner.name().equals(self)
                 ? completedFuture(new Append.Answers(new long[0]))
-                : Knocks.at(network, owner.address(), TIMEOUT).thenApply(done -> new Append.Answers(new long[0]));
+                : contacts.knockFor(owner, TIMEOUT).thenApply(done -> new Append.Answers(new long[0]));
     }
 }

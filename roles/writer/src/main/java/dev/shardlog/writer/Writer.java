@@ -91,7 +91,7 @@ public final class Writer {
                 loop, metadata, new ChainReader(backends), tuning.log(), steering, sightings, new Events());
         this.flush = new Trigger(loop, tuning.flushGap(), this::flush);
         network.serveInParts(Append.class, intake::append);
-        new DetourServer(network, metadata, presence.name()).serve();
+        new DetourServer(network, metadata, contacts, presence.name()).serve();
         aliases.serve(network);
         network.serve(Fetch.class, tails::fetch);
         network.serve(ConfirmTails.class, tails::confirm);

@@ -114,7 +114,6 @@ final class AvailabilityTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2", failsWith = "shards leave a writer that only the metadata members can call")
     void aWriterThatOnlyTheMetadataCanCallLosesItsShards() {
         Scene scene = withTwoWriters(2, BROKERS);
         scene.world
