@@ -54,8 +54,14 @@ final class Hedging {
                 Math.min(tuning.objectBytes(), carryCreditBytes + (long) (confirmedBytes * tuning.carryRatio()));
     }
 
-    boolean spend(int carriedBytes) {
-        boolean affordable = carriedBytes <= carryCreditBytes;
+    /**
+     * When every put is slow, early copies would use up the credit, and leave none for the unlucky batch that makes a writer
+     * leave the store. So while the store is that slow, half of it is kept for batches that have waited long.
+     */
+    boolean spend(int carriedBytes, long waitedNs) {
+        long brownoutNs = tuning.brownout().toNanos();
+        long reserveBytes = typicalPutNs >= brownoutNs && waitedNs < brownoutNs * 3 / 2 ? tuning.objectBytes() / 2 : 0;
+        boolean affordable = carriedBytes <= carryCreditBytes - reserveBytes;
         carryCreditBytes -= affordable ? carriedBytes : 0;
         return affordable;
     }

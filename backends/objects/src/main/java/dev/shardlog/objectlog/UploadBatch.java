@@ -41,6 +41,7 @@ final class UploadBatch {
     private int bytes;
     private int copiesInFlight;
     private long sentAtNs;
+private long firstSentAtNs;
 
     void add(UploadingSegment segment, Block block) {
         parts.computeIfAbsent(segment.id(), id -> new Part(segment, new ArrayList<>()))
@@ -66,13 +67,19 @@ final class UploadBatch {
         return copiesInFlight;
     }
 
+    /** Since when it has had a copy in flight. */
+    long firstSentAtNs() {
+        return firstSentAtNs;
+    }
+
     long sentAtNs() {
         return sentAtNs;
     }
 
     void sent(long nowNs) {
         copiesInFlight++;
-        sentAtNs = nowNs;
+        firstSentAtNs = copiesInFlight == 1 ? nowNs : firstSentAtNs;
+sentAtNs = nowNs;
     }
 
     void copyFailed() {
