@@ -41,7 +41,7 @@ final class UploadBatch {
     private int bytes;
     private int copiesInFlight;
     private long sentAtNs;
-private long firstSentAtNs;
+    private long firstSentAtNs;
 
     void add(UploadingSegment segment, Block block) {
         parts.computeIfAbsent(segment.id(), id -> new Part(segment, new ArrayList<>()))
@@ -79,7 +79,7 @@ private long firstSentAtNs;
     void sent(long nowNs) {
         copiesInFlight++;
         firstSentAtNs = copiesInFlight == 1 ? nowNs : firstSentAtNs;
-sentAtNs = nowNs;
+        sentAtNs = nowNs;
     }
 
     void copyFailed() {

@@ -209,7 +209,9 @@ final class Uploader {
         boolean rides = !cargo.isEmpty() && hedging.ridesTwice(context.liveServices());
         for (UploadBatch batch : unconfirmed) {
             if (bytes + batch.bytes() <= mostBytes
-                    && ((rides && batch.copiesInFlight() == 1) || (isOverdue(batch) && hedging.spend(batch.bytes(), loop.nowNs() - batch.firstSentAtNs())))) {
+                    && ((rides && batch.copiesInFlight() == 1)
+                            || (isOverdue(batch)
+                                    && hedging.spend(batch.bytes(), loop.nowNs() - batch.firstSentAtNs())))) {
                 cargo.add(batch);
                 bytes += batch.bytes();
             }
