@@ -15,6 +15,7 @@
 - A service lets fewer bytes be on their way after a large upload has failed slowly (`UploadWindow`).
 
 **Wrong guess.** I first meant to lengthen the timeout with the size. That does not help against a store that gives a slow request up itself, and delays recovery from a silent one.
+The window at first shrank for every slow failure, and a tester showed that one hung PUT in ten then stopped all writes for 10 s. It now stays if as many bytes went through quickly meanwhile.
 
 **Test.** `BrokerSealTest.aTailThatIsAskedForAgainAndAgainIsRepairedOnce`, and two tests in `FailingCallsTest`. Each was seen to fail without its fix.
 

@@ -13,6 +13,7 @@ final class UploadWindow {
 
     private final long mostBytes;
     private long bytes;
+    private long quickBytes;
 
     UploadWindow(long mostBytes) {
         this.mostBytes = mostBytes;
@@ -23,11 +24,18 @@ final class UploadWindow {
         return bytes;
     }
 
-    void ended(boolean succeeded, long tookNs, int objectBytes) {
+    /** Counts the bytes of quick uploads. Each upload notes it at its start. */
+    long quickBytes() {
+        return quickBytes;
+    }
+
+    /** The link is not to blame for an upload that hung while as many bytes went through quickly. */
+    void ended(boolean succeeded, long tookNs, int objectBytes, long quickBytesAtStart) {
         boolean quick = tookNs < QUICK.toNanos();
         if (succeeded && quick) {
+            quickBytes += objectBytes;
             bytes = Math.min(mostBytes, bytes + Math.max(objectBytes, LEAST_BYTES));
-        } else if (!succeeded && !quick && objectBytes >= LEAST_BYTES) {
+        } else if (!succeeded && !quick && objectBytes >= LEAST_BYTES && quickBytes - quickBytesAtStart < objectBytes) {
             bytes = Math.min(bytes, Math.max(LEAST_BYTES, bytes / SHRINK_FACTOR));
         }
     }

@@ -296,6 +296,7 @@ final class Uploader {
     private CompletableFuture<Done> race(String key, byte[] object, int puts) {
         CompletableFuture<Done> first = new CompletableFuture<>();
         long startNs = loop.nowNs();
+        long quickBytes = window.quickBytes();
         uploads++;
         uploadingBytes += object.length;
         List<CompletableFuture<Done>> all = new ArrayList<>();
@@ -310,7 +311,7 @@ final class Uploader {
                     window.ended(
                             all.stream().anyMatch(put -> !put.isCompletedExceptionally()),
                             loop.nowNs() - startNs,
-                            object.length);
+                            object.length, quickBytes);
                     uploads--;
                     uploadingBytes -= object.length;
                 }),
