@@ -311,7 +311,8 @@ final class Uploader {
                     window.ended(
                             all.stream().anyMatch(put -> !put.isCompletedExceptionally()),
                             loop.nowNs() - startNs,
-                            object.length, quickBytes);
+                            object.length,
+                            quickBytes);
                     uploads--;
                     uploadingBytes -= object.length;
                 }),

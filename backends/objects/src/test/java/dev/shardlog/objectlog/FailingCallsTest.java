@@ -54,7 +54,8 @@ class FailingCallsTest {
         TestAppender busy = wide.open(0);
         wide.bucket.hold(call -> Scene.isUpload(call) && call.key().matches(".*[159d]"));
         for (int round = 0; round < 100; round++) {
-            assertThat(wide.millisFor(() -> wide.write(1, 1 << 20, List.of(busy)))).isLessThan(1000);
+            assertThat(wide.millisFor(() -> wide.write(1, 1 << 20, List.of(busy))))
+                    .isLessThan(1000);
             wide.pass(200);
         }
     }
