@@ -52,11 +52,11 @@ class FailingCallsTest {
     void uploadsThatHangNowAndThenHoldUpNoOther() {
         Scene wide = new Scene(1, ObjectTuning.DEFAULT);
         TestAppender busy = wide.open(0);
-        wide.bucket.hold(call -> Scene.isUpload(call) && call.key().matches(".*[159d]"));
-        for (int round = 0; round < 100; round++) {
+        wide.bucket.hold(call -> Scene.isUpload(call) && call.key().matches(".*[19]"));
+        for (int round = 0; round < 150; round++) {
             assertThat(wide.millisFor(() -> wide.write(1, 1 << 20, List.of(busy))))
                     .isLessThan(1000);
-            wide.pass(200);
+            wide.pass(50);
         }
     }
 
