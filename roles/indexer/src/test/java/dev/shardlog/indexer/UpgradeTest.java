@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shardlog.cluster.ConsumerCommand;
@@ -8,6 +9,7 @@ import dev.shardlog.documents.writes.Conditions;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +71,7 @@ class UpgradeTest {
         rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
         AtomicBoolean upgraded = new AtomicBoolean();
         rig.bucket.refuse(call -> !upgraded.get());
-        byte[] unchanged = new Conditions(Conditions.Check.SEQ_NO, 0, Conditions.PRIMARY_TERM, 0).encode();
+        byte[] unchanged = ifSeqNo(0);
         log.add(record(0, "{}"));
         log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "skipped"), LogRecord.FIRST_RULES));
         log.add(new LogRecord(
@@ -88,6 +90,33 @@ class UpgradeTest {
         assertThat(rig.await(rig.client.digest(0)).get("replicas"))
                 .map(replica -> replica.get("documents").intValue())
                 .containsExactly(1);
+    }
+
+    /** The second condition names the first write's position, so that one had been answered as applied. */
+    @Test
+    @KnownBug(id = "loss-15", failsWith = "documents after a delete that had got 200")
+    void norIsOneThatTheOldFilesDoNotCover() {
+        Rig rig = new Rig(1, 1, 1);
+        List<LogRecord> log = rig.log.getFirst();
+        rig.commit(new Mappings().extend(rig.state, "shop", Map.of()));
+        byte[] empty = "{}".getBytes(UTF_8);
+        log.add(record(0, "{}"));
+        log.add(new LogRecord(1, 0, Write.upsert("shop", "id-0", "{}"), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(2, 0, new Write(Op.UPSERT, "shop", "id-0", empty, ifSeqNo(0)), LogRecord.FIRST_RULES));
+        log.add(new LogRecord(
+                3, 0, new Write(Op.DELETE, "shop", "id-0", new byte[0], ifSeqNo(2)), LogRecord.FIRST_RULES));
+
+        rig.restart("indexer-1", new MemoryFolders());
+        rig.awaitReady();
+
+        assertThat(rig.await(rig.client.digest(0)).get("replicas"))
+                .map(replica -> replica.get("documents").intValue())
+                .as("documents after a delete that had got 200")
+                .containsExactly(0);
+    }
+
+    private static byte[] ifSeqNo(long seqNo) {
+        return new Conditions(Conditions.Check.SEQ_NO, seqNo, Conditions.PRIMARY_TERM, 0).encode();
     }
 
     @Test
