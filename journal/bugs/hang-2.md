@@ -8,7 +8,10 @@ The balancer closed healthy shards in the same way, by giving them to a writer t
 **Cause.** `Contacts` counted a backend as reached if any two of its brokers answered, so `Handover` and the balancer knew nothing of single links.
 
 **Fix.** Writers knock at every server in turn, and report those that they miss. A takeover that has lasted 2.5 s moves to a writer that misses fewer of the shard's holders. The balancer asks `TakeoverOutlook` before each move.
-A writer that knocks at another for a client goes on until it has an answer, and reports that too. One that two others miss for 2.5 s counts as uncallable.
+A writer that knocks at another for a client goes on until it has an answer, and reports that too. One that two others miss for 2.5 s loses its shards.
+
+**The first fix caused a new bug,** which a new tester found. One writer's bad links made it accuse the sound one, take all its shards, and close those whose brokers it missed too.
+A writer that misses servers is now no witness, a shard moves on that ground only with a good outlook, and the accused stays an heir for other moves (`aWriterWhoseOwnLinksAreBadTakesNoShardThatItCouldNotOpen`).
 
 **Rejected.** Counting every long takeover as unwritable would pass a shard round for ever when it waits for a broker that nobody reaches.
 
@@ -16,5 +19,5 @@ A writer that knocks at another for a client goes on until it has an answer, and
 
 **Cost.** One more knock for each backend and writer, ten times a second, where a backend has more servers than were knocked at before.
 
-**Left.** These moves take about 3 s, not one. A shard does not move between writers that each miss one of its holders, nor between two sole writers that miss each other.
+**Left.** These moves take about 3 s, not one. Of two writers, one that alone cannot call the other gets all the shards that it can open, and health names the other. A shard does not move between writers that each miss one of its holders, nor between two sole writers that miss each other.
 The outside checker's `cut-writers` still lets each shard use any gateway while a writer is cut off from all its clients: that writer's own gateway then reaches no shard.

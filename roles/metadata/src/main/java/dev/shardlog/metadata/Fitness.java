@@ -71,7 +71,6 @@ final class Fitness {
     /** Adds the leader's findings to what the nodes have said of themselves. */
     Map<String, Condition> annotate(Map<String, Condition> conditions) {
         Map<String, Condition> annotated = new TreeMap<>(conditions);
-        Set<String> secluded = secluded();
         for (Member node : feed.state().members().values()) {
             annotated.computeIfPresent(node.name(), (name, said) -> said.with(Map.of(), dialProblems(node)));
         }
@@ -79,12 +78,11 @@ final class Fitness {
         Handover handover = new Handover(outlook(), timings, writers);
         for (Handover.Writer writer : writers) {
             List<String> missed = handover.missedBy(writer);
-            boolean fit = writer.alert() && !writer.undialable() && writer.trusted() && missed.isEmpty();
+            boolean fit = writer.alert() && !writer.undialable() && !writer.secluded() && writer.trusted() && missed.isEmpty();
             List<String> problems = new ArrayList<>();
             missed.forEach(
                     backend -> problems.add("it does not reach backend '" + backend + "', which another writer does"));
-            if (secluded.contains(writer.name())) {
-                problems.add("clients and other writers cannot call it");
+            if (writer.secluded()) { problems.add("other writers cannot call it");
             }
             annotated.computeIfPresent(
                     writer.name(), (name, said) -> said.with(Map.of(Condition.FIT, fit ? 1L : 0L), problems));
@@ -187,8 +185,7 @@ final class Fitness {
                         writer.name(),
                         said,
                         dialFailure(writer).isPresent()
-                                || secluded.contains(writer.name())
-                                || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
+                                || said.figures().containsKey(Condition.CERTIFICATE_ENDED), secluded.contains(writer.name()),
                         isBeating(writer) && dials.answers(writer),
                         health.trusts(writer.name())));
             }
@@ -198,14 +195,16 @@ final class Fitness {
 
     /**
      * The writers that clients do not reach, and that two other writers then missed too, or the only other. If that goes for all
-     * of them, none is worse than another.
+     * of them, none is worse than another. A writer that misses servers as well has bad links itself, and is no witness.
      */
     private Set<String> secluded() {
         List<Member> up =
                 feed.state().members(Role.WRITER).stream().filter(Member::up).toList();
         TakeoverOutlook outlook = outlook();
         Map<String, Long> misses = up.stream()
-                .flatMap(writer -> outlook.conditions().apply(writer.name()).missed().stream())
+                .map(writer -> outlook.conditions().apply(writer.name()).missed())
+ .filter(missed -> missed.stream().map(feed.state().members()::get).allMatch(node -> node == null || node.role() == Role.WRITER))
+ .flatMap(List::stream)
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         Set<String> secluded = up.stream()
                 .map(Member::name)
@@ -220,8 +219,7 @@ final class Fitness {
 
     private static String cause(Handover.Writer writer, Handover handover) {
         List<String> missed = handover.missedBy(writer);
-        if (writer.undialable()) {
-            return "it cannot be called";
+        if (writer.undialable() || writer.secluded()) { return "it cannot be called";
         }
         missed = missed.isEmpty() ? writer.condition().missed() : missed;
         return missed.isEmpty() ? "its writes are not confirmed" : "it does not reach " + String.join(" or ", missed);

@@ -32,7 +32,7 @@ import java.util.function.Predicate;
  * <tr><td>has fallen back, because it alone does not reach the shard's target</td><td>{@link Timings#patientSilence}</td></tr>
  * <tr><td>reaches a backend that confirms only the others' writes</td><td>it reports the shard as unwritable</td></tr>
  * <tr><td>is stuck in its takeover, and misses more of its holders than the heir</td><td>{@link Timings#patientSilence}</td></tr>
- * <tr><td>is leaving</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
+ * <tr><td>is leaving, or only the leader can call it</td><td>an heir has a good {@link TakeoverOutlook}</td></tr>
  * </table>
  */
 final class Handover {
@@ -40,10 +40,11 @@ final class Handover {
      * A writer that is up, as the leader sees it.
      *
      * @param undialable whether it is known that it cannot be called
+     * @param secluded whether other writers cannot call it. Their own links may be at fault
      * @param alert whether it answers calls, and its condition is fresh
      * @param trusted whether it has had no fault lately
      */
-    record Writer(String name, Condition condition, boolean undialable, boolean alert, boolean trusted) {
+    record Writer(String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted) {
         Contact contact(String backend) {
             return Contact.of(condition, backend);
         }
@@ -78,8 +79,7 @@ final class Handover {
     List<Move> moves(Predicate<Shard> isStuck) {
         Map<String, Writer> troubled = new HashMap<>();
         for (Writer writer : writers) {
-            if (writer.undialable()
-                    || state.isLeaving(writer.name())
+            if (writer.undialable() || writer.secluded() || state.isLeaving(writer.name())
                     || !writer.condition().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
                     || !writer.condition().unwritable().isEmpty()) {
@@ -127,8 +127,7 @@ final class Handover {
                 && !heir.undialable()
                 && !state.isLeaving(heir.name())
                 && needed.stream().allMatch(backend -> hasJustReached(heir, backend))
-                && (owner.undialable()
-                        || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
+                && (owner.undialable() || (owner.secluded() && !heir.secluded() && heir.trusted() && outlook.isGood(shard, heir.name())) || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
                         || (isStuck
                                 && outlook.holdersMissed(shard, heir.name())
                                         < outlook.holdersMissed(shard, owner.name()))

@@ -1,5 +1,9 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.protocol.Detour;
+import dev.shardlog.testkit.World;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -123,5 +127,23 @@ final class AvailabilityTest {
                         && !message.from().startsWith("metadata"));
 
         assertEveryShardWrites(scene, "shards leave a writer that only the metadata members can call");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriterWhoseOwnLinksAreBadTakesNoShardThatItCouldNotOpen(boolean backendIsDead) {
+        Scene scene = withTwoWriters(4, backendIsDead ? OBJECTS : BROKERS);
+        List<Integer> healthy = scene.clients.allShards().stream()
+                .filter(shard -> scene.owner(shard).equals("writer-1"))
+                .toList();
+        if (backendIsDead) {
+            scene.cluster.node("object-log-1").kill();
+        }
+        List<String> missed = backendIsDead ? List.of("writer-1") : List.of("writer-1", "broker-2");
+        Partition.of(List.of("writer-2"), missed, false).impose(scene.cluster);
+        scene.app.detach(scene.app.network().call(World.addressOf("writer-2"), new Detour(World.addressOf("writer-1"), null), Duration.ofSeconds(1)));
+        scene.runMillis(10_000);
+
+        assertThat(healthy).isNotEmpty().allMatch(shard -> scene.owner(shard).equals("writer-1"));
     }
 }
