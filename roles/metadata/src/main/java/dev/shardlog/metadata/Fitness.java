@@ -78,11 +78,16 @@ final class Fitness {
         Handover handover = new Handover(outlook(), timings, writers);
         for (Handover.Writer writer : writers) {
             List<String> missed = handover.missedBy(writer);
-            boolean fit = writer.alert() && !writer.undialable() && !writer.secluded() && writer.trusted() && missed.isEmpty();
+            boolean fit = writer.alert()
+                    && !writer.undialable()
+                    && !writer.secluded()
+                    && writer.trusted()
+                    && missed.isEmpty();
             List<String> problems = new ArrayList<>();
             missed.forEach(
                     backend -> problems.add("it does not reach backend '" + backend + "', which another writer does"));
-            if (writer.secluded()) { problems.add("other writers cannot call it");
+            if (writer.secluded()) {
+                problems.add("other writers cannot call it");
             }
             annotated.computeIfPresent(
                     writer.name(), (name, said) -> said.with(Map.of(Condition.FIT, fit ? 1L : 0L), problems));
@@ -184,8 +189,8 @@ final class Fitness {
                 writers.add(new Handover.Writer(
                         writer.name(),
                         said,
-                        dialFailure(writer).isPresent()
-                                || said.figures().containsKey(Condition.CERTIFICATE_ENDED), secluded.contains(writer.name()),
+                        dialFailure(writer).isPresent() || said.figures().containsKey(Condition.CERTIFICATE_ENDED),
+                        secluded.contains(writer.name()),
                         isBeating(writer) && dials.answers(writer),
                         health.trusts(writer.name())));
             }
@@ -203,8 +208,10 @@ final class Fitness {
         TakeoverOutlook outlook = outlook();
         Map<String, Long> misses = up.stream()
                 .map(writer -> outlook.conditions().apply(writer.name()).missed())
- .filter(missed -> missed.stream().map(feed.state().members()::get).allMatch(node -> node == null || node.role() == Role.WRITER))
- .flatMap(List::stream)
+                .filter(missed -> missed.stream()
+                        .map(feed.state().members()::get)
+                        .allMatch(node -> node == null || node.role() == Role.WRITER))
+                .flatMap(List::stream)
                 .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
         Set<String> secluded = up.stream()
                 .map(Member::name)
@@ -219,7 +226,8 @@ final class Fitness {
 
     private static String cause(Handover.Writer writer, Handover handover) {
         List<String> missed = handover.missedBy(writer);
-        if (writer.undialable() || writer.secluded()) { return "it cannot be called";
+        if (writer.undialable() || writer.secluded()) {
+            return "it cannot be called";
         }
         missed = missed.isEmpty() ? writer.condition().missed() : missed;
         return missed.isEmpty() ? "its writes are not confirmed" : "it does not reach " + String.join(" or ", missed);

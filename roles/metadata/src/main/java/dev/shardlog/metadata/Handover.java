@@ -44,7 +44,8 @@ final class Handover {
      * @param alert whether it answers calls, and its condition is fresh
      * @param trusted whether it has had no fault lately
      */
-    record Writer(String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted) {
+    record Writer(
+            String name, Condition condition, boolean undialable, boolean secluded, boolean alert, boolean trusted) {
         Contact contact(String backend) {
             return Contact.of(condition, backend);
         }
@@ -79,7 +80,9 @@ final class Handover {
     List<Move> moves(Predicate<Shard> isStuck) {
         Map<String, Writer> troubled = new HashMap<>();
         for (Writer writer : writers) {
-            if (writer.undialable() || writer.secluded() || state.isLeaving(writer.name())
+            if (writer.undialable()
+                    || writer.secluded()
+                    || state.isLeaving(writer.name())
                     || !writer.condition().missed().isEmpty()
                     || !missedBy(writer).isEmpty()
                     || !writer.condition().unwritable().isEmpty()) {
@@ -127,7 +130,12 @@ final class Handover {
                 && !heir.undialable()
                 && !state.isLeaving(heir.name())
                 && needed.stream().allMatch(backend -> hasJustReached(heir, backend))
-                && (owner.undialable() || (owner.secluded() && !heir.secluded() && heir.trusted() && outlook.isGood(shard, heir.name())) || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
+                && (owner.undialable()
+                        || (owner.secluded()
+                                && !heir.secluded()
+                                && heir.trusted()
+                                && outlook.isGood(shard, heir.name()))
+                        || (state.isLeaving(owner.name()) && outlook.isGood(shard, heir.name()))
                         || (isStuck
                                 && outlook.holdersMissed(shard, heir.name())
                                         < outlook.holdersMissed(shard, owner.name()))

@@ -1,9 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.protocol.Detour;
-import dev.shardlog.testkit.World;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shardlog.cluster.MemberCommand;
 import dev.shardlog.cluster.Role;
 import dev.shardlog.protocol.Ack;
+import dev.shardlog.protocol.Detour;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
+import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard takes writes whenever some writer could, and on three brokers whenever the cluster is green. */
 final class AvailabilityTest {
@@ -141,7 +141,12 @@ final class AvailabilityTest {
         }
         List<String> missed = backendIsDead ? List.of("writer-1") : List.of("writer-1", "broker-2");
         Partition.of(List.of("writer-2"), missed, false).impose(scene.cluster);
-        scene.app.detach(scene.app.network().call(World.addressOf("writer-2"), new Detour(World.addressOf("writer-1"), null), Duration.ofSeconds(1)));
+        scene.app.detach(scene.app
+                .network()
+                .call(
+                        World.addressOf("writer-2"),
+                        new Detour(World.addressOf("writer-1"), null),
+                        Duration.ofSeconds(1)));
         scene.runMillis(10_000);
 
         assertThat(healthy).isNotEmpty().allMatch(shard -> scene.owner(shard).equals("writer-1"));
