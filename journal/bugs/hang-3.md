@@ -6,12 +6,14 @@
 
 **Cause.** A move is a takeover, which must seal the open segment; only the present owner can leave it without asking. The balancer did not ask whether the backend answers, and `Dismiss` moved a writer's shards at once.
 
-**Fix.** Both ask `TakeoverOutlook`. It needs two of the segment's brokers in their first run that answer the heir, or a service that answers it and has a fit bucket. A running writer that is removed keeps each shard until then, and `Handover` moves it.
+**Fix.** Both ask `TakeoverOutlook`. It needs two of the segment's brokers in their first run that answer the heir, or a service that answers it and can read its bucket. A running writer that is removed keeps each shard until then, and `Handover` moves it.
+
+**The first fix went too far,** as a new tester found: a bucket that only refused deletes held up `remove` for good (`anUnfitBucketHoldsUpAWritersRemovalOnlyIfItCannotBeRead`).
 
 **Looked at too.** `Handover`'s other moves take a shard only from a writer that cannot write. A writer that restarts or is judged down has lost its means to leave the backend anyway.
 
 **Tests.** `AvailabilityTest.aWriterThatIsRemovedKeepsItsShardsUntilTheyHaveLeftADeadBackend` and `theBalancerLeavesIdleShardsOnADeadBackendWithTheirWriter`.
 
-**Cost.** While a backend is dead or its bucket is unfit, its shards are not balanced, and `remove` of their writer waits. Stopping that writer moves them regardless.
+**Cost.** While a backend is dead or its bucket cannot be read, its shards are not balanced, and `remove` of their writer waits. Stopping that writer moves them regardless.
 
 **Left.** A backend that dies just before a move is not yet known to be dead: for about half a second, or up to 15 s for an outside bucket that nobody writes to.

@@ -77,6 +77,7 @@ public final class CheckedBucket implements Bucket {
     private long failingSinceNs;
     private long listedAtNs;
     private boolean failing;
+private boolean labelMissed;
 
     public CheckedBucket(Loop loop, Network network, Bucket store, Presence presence, BucketUse use) {
         FreshObject fresh = new FreshObject(loop, store, presence.name());
@@ -194,8 +195,8 @@ public final class CheckedBucket implements Bucket {
         return label.verify()
                 .thenCompose(key -> compareOnce().thenApply(same -> key))
                 .whenComplete((key, error) -> {
-                    if (error == null) {
-                        standing = Standing.PROVED;
+                    labelMissed = error != null;
+if (error == null) { standing = Standing.PROVED;
                         loop.detach(label.prepare());
                     } else if (!Failure.of(error).isTransient()) {
                         if (standing == Standing.PROVED && nextRound != null) {
@@ -282,7 +283,7 @@ public final class CheckedBucket implements Bucket {
 
     private void report(Condition condition) {
         reported = condition;
-        presence.report(
-                fault.isEmpty() ? condition : condition.with(Map.of(), List.of(Condition.BUCKET_PROBLEM + fault)));
+        Map<String, Long> figures = labelMissed ? Map.of(Condition.BUCKET_UNREADABLE, 1L) : Map.of();
+presence.report(fault.isEmpty() ? condition : condition.with(figures, List.of(Condition.BUCKET_PROBLEM + fault)));
     }
 }

@@ -49,6 +49,6 @@ public record TakeoverOutlook(ClusterState state, Function<String, Condition> co
     private boolean hasBucket(Member service) {
         Condition said = conditions.apply(service.name());
         return said.ready()
-                && said.problems().stream().noneMatch(problem -> problem.startsWith(Condition.BUCKET_PROBLEM));
+                && !said.figures().containsKey(Condition.BUCKET_UNREADABLE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.testkit.SimBucket;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,5 +151,23 @@ final class AvailabilityTest {
         scene.runMillis(10_000);
 
         assertThat(healthy).isNotEmpty().allMatch(shard -> scene.owner(shard).equals("writer-1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnfitBucketHoldsUpAWritersRemovalOnlyIfItCannotBeRead(boolean readable) {
+        Scene scene = withTwoWriters(2, OBJECTS);
+        if (readable) {
+            scene.cluster.bucket().refuse(call -> call.verb() == SimBucket.Verb.DELETE);
+            scene.cluster.reboot("object-log-1");
+        } else {
+            scene.cluster.bucket().refuse(call -> true);
+        }
+        scene.runMillis(25_000);
+        assertThat(scene.cluster.condition("object-log-1").problems()).anyMatch(problem -> problem.contains("unfit"));
+
+        scene.world.await(scene.clients.commit(new MemberCommand.Dismiss("writer-2")));
+        scene.runMillis(3000);
+        assertThat(scene.cluster.state().hasLeft("writer-2")).isEqualTo(readable);
     }
 }
