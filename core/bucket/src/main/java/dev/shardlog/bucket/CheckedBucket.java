@@ -77,7 +77,7 @@ public final class CheckedBucket implements Bucket {
     private long failingSinceNs;
     private long listedAtNs;
     private boolean failing;
-private boolean labelMissed;
+    private boolean labelMissed;
 
     public CheckedBucket(Loop loop, Network network, Bucket store, Presence presence, BucketUse use) {
         FreshObject fresh = new FreshObject(loop, store, presence.name());
@@ -196,7 +196,8 @@ private boolean labelMissed;
                 .thenCompose(key -> compareOnce().thenApply(same -> key))
                 .whenComplete((key, error) -> {
                     labelMissed = error != null;
-if (error == null) { standing = Standing.PROVED;
+                    if (error == null) {
+                        standing = Standing.PROVED;
                         loop.detach(label.prepare());
                     } else if (!Failure.of(error).isTransient()) {
                         if (standing == Standing.PROVED && nextRound != null) {
@@ -284,6 +285,7 @@ if (error == null) { standing = Standing.PROVED;
     private void report(Condition condition) {
         reported = condition;
         Map<String, Long> figures = labelMissed ? Map.of(Condition.BUCKET_UNREADABLE, 1L) : Map.of();
-presence.report(fault.isEmpty() ? condition : condition.with(figures, List.of(Condition.BUCKET_PROBLEM + fault)));
+        presence.report(
+                fault.isEmpty() ? condition : condition.with(figures, List.of(Condition.BUCKET_PROBLEM + fault)));
     }
 }

@@ -48,7 +48,6 @@ public record TakeoverOutlook(ClusterState state, Function<String, Condition> co
 
     private boolean hasBucket(Member service) {
         Condition said = conditions.apply(service.name());
-        return said.ready()
-                && !said.figures().containsKey(Condition.BUCKET_UNREADABLE);
+        return said.ready() && !said.figures().containsKey(Condition.BUCKET_UNREADABLE);
     }
 }

@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.testkit.SimBucket;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static dev.shardlog.simulator.SimCluster.OBJECTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.shardlog.protocol.Ack;
 import dev.shardlog.protocol.Detour;
 import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.Rot;
+import dev.shardlog.testkit.SimBucket;
 import dev.shardlog.testkit.World;
 import java.time.Duration;
 import java.util.List;
