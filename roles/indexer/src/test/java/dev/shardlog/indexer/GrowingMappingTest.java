@@ -134,8 +134,9 @@ class GrowingMappingTest {
     @ParameterizedTest
     @ValueSource(strings = {"title", "note"})
     void andExcludesIt(String field) {
-        String search = "{'query':{'bool':{'must':{'match':{'title':'oak'}},'must_not':{'fuzzy':{'%s':'recalled'}}}}}";
-        assertThat(total(overtakenAfterSurvey(search.formatted(field), "{'title':'oak recalled','note':'recalled'}")))
+        String search = "{'query':{'bool':{'must':{'match':{'title':'oak'}},'must_not':{'fuzzy':{'%s':'recalled'}}}}}"
+                .formatted(field);
+        assertThat(total(overtakenAfterSurvey(search, "{'title':'oak recalled','note':'recalled'}")))
                 .isZero();
     }
 
