@@ -9,6 +9,9 @@ Objects are declared, and so are numbers that are objects in other rows.
 
 **Not chosen.** Opening `GET /INDEX` to `write` tokens, which would list every index and alias. Probing with declarations, which makes fields.
 
+**Found after the fix,** by another tester: `12,10` in a field of whole numbers, `20260203120000` as a date, and codes like `12E3` are now rejected too. A load whose new field another writer maps
+first now stops before it sends anything. That has no test in the repository.
+
 **Tests.** `MisreadingTest.aCellIsTypedByTheIndexOrRejected` and `aNumberThatIsAnObjectInOtherRowsIsDeclared`; `AliasesTest.aTokenThatOnlyWritesSeesTheFieldsThatItWritesTo`.
 
 **Cost.** One more route. `load` reaches the cluster before it reads the file. A zero-padded quantity is now rejected by a field of numbers.

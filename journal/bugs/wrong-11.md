@@ -19,6 +19,8 @@
 
 **Wrong first guess.** That any decimal point elsewhere makes commas doubtful. `,5` and `24,05` can be no lists, and settle it.
 
+**What the first fix broke,** by another tester: one stray comma under a header that ends in a delimiter made a column, and a document with a list named `links` passed for a page. Both are mended.
+
 **Tests.** `MisreadingTest`, `FieldTypesTest.aDryRunRejectsWhatAnIndexerWould`.
 
 **Cost.** More notes. Rows with ragged empty cells at the end, and a row with no id that has only a `total` and a list, are now rejected.

@@ -5,10 +5,13 @@
 **Cause.** That of [loss-9](loss-9.md). A write makes its index and fields only when it is applied, and a declaration looked only at the metadata.
 
 **Fix.** `PUT /INDEX`, and a `PUT /INDEX/_mapping` that adds a field, first wait until every earlier write has been applied (`EarlierWrites`). A write that overlaps the request may come after it, so nothing is reserved.
-If the indexers take over a second, the gateway also reads the log since the last snapshots, if that is short, and goes on if it has no write to that index.
+If the indexers take over a second, the gateway also reads the log since the last snapshots, if that is short, and goes on if it has no write that could make the index or those fields.
+At first any write to the index counted, so `load` could add no column while the indexers were down; a tester found that.
 
 **Not chosen.** Waiting alone: no index could be made while the only indexer is paused. Giving up the wait after a time, which is the bug again.
 
 **Test.** `NameChangesTest.aDeclarationDoesNotOvertakeAnAcknowledgedWrite`.
 
-**Cost,** not measured. Both requests ask every shard for its tail. They get 503 while a shard has no writer, or while a shard's replicas are all 10 s behind and the log is long or has writes to that index.
+**Cost,** not measured. Both requests ask every shard for its tail. They get 503 while a shard has no writer, or while a shard's replicas are all 10 s behind and the log is long or has such writes. `load` of new fields then fails after 60 s.
+
+**Left.** Declaring a dynamic `long` as `long` does not wait, so an earlier fraction may still widen it. The write is kept.

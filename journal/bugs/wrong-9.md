@@ -12,7 +12,10 @@ A question is repeated for 30 s. After that one stays open, and its answer turns
 
 **Tests.** `MisreadingTest.mendingOneRowChangesNoOtherRowsId`, `LoaderTest.aBrokenConnectionLeavesNoRowUnchecked`. `silentIndexersAreWaitedForOnceAndDoNotStopTheLoad` replaces a test that asserted that they are never asked again.
 
-**Cost.** Some derived ids change: those of CSV rows with a whole number among decimals, or a number or boolean among text, and those below a broken action. Loading such a file into an index that 0.3.0 filled from it doubles these rows.
-CSV rows without an id are encoded twice; not measured.
+**What the first fix broke.** A tester, a model, loaded one file before and after an upgrade, and got half as many documents again. No rule for ids avoids that: `24` had two ids, by its column.
+So a load into an index that exists now also deletes a CSV row's former id, where that differs. `MisreadingTest.aRowReplacesTheDocumentThatAnEarlierReleaseMadeOfIt` shows it.
+
+**Cost.** Ids change for CSV rows with a whole number among decimals, or a number or boolean among text, and each such row logs a delete too. Rows without an id are encoded up to three times; not measured.
+Rows below a broken action of `_bulk` get other ids than 0.3.0 gave them, and double if that release loaded the broken file.
 
 **Left.** As the manual says, rows that are sent while the indexers have been silent for 30 s go unchecked, with a note and status 0.

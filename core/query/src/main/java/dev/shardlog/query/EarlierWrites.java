@@ -4,15 +4,22 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.cluster.Subscription;
+import dev.shardlog.documents.mapping.Mapping;
+import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.protocol.LogRecord;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Done;
+import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Loop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
 
 /**
  * Waits for what acknowledged writes do to one index's mapping, so that no later declaration overtakes them. While the indexers are
@@ -34,11 +41,30 @@ final class EarlierWrites {
 
     /** Completes once every write to this index that was acknowledged before the call has been applied somewhere. */
     CompletableFuture<Done> await(String index) {
+        return await(index, record -> true);
+    }
+
+    /** The same, for the writes that could give an index one of these fields. */
+    CompletableFuture<Done> awaitFields(Mapping mapping, Set<String> paths) {
+        return await(mapping.name(), record -> {
+            try {
+                return record.write().op() != Op.DELETE
+                        && !Collections.disjoint(
+                                DocumentWalker.check(mapping, record.write().doc(), record.rules())
+                                        .keySet(),
+                                paths);
+            } catch (Failure | JacksonException rejected) {
+                return false;
+            }
+        });
+    }
+
+    private CompletableFuture<Done> await(String index, Predicate<LogRecord> matters) {
         CompletableFuture<Done> result = new CompletableFuture<>();
         Loop.Timer reading = access.loop.schedule(
                 BEFORE_READING,
                 () -> access.loop.detach(access.tailsOf(access.metadata.state().shardNumbers())
-                        .thenCompose(tails -> new Scan(index, tails, result).start())));
+                        .thenCompose(tails -> new Scan(index, matters, tails, result).start())));
         access.loop.when(documents.awaitApplied(), result::complete, result::completeExceptionally);
         access.loop.after(result, reading::cancel);
         return result;
@@ -48,10 +74,12 @@ final class EarlierWrites {
     private final class Scan {
         private final ClusterState state = access.metadata.state();
         private final String index;
+        private final Predicate<LogRecord> matters;
         private final Map<Integer, Long> tails;
         private final CompletableFuture<Done> result;
 
-        Scan(String index, Map<Integer, Long> tails, CompletableFuture<Done> result) {
+        Scan(String index, Predicate<LogRecord> matters, Map<Integer, Long> tails, CompletableFuture<Done> result) {
+            this.matters = matters;
             this.index = index;
             this.tails = tails;
             this.result = result;
@@ -91,7 +119,9 @@ final class EarlierWrites {
             boolean written = before;
             for (LogRecord record : page) {
                 Write write = record.write();
-                written = write.index().equals(index) ? write.op() != Op.DROP : written;
+                if (write.index().equals(index)) {
+                    written = write.op() != Op.DROP && (written || matters.test(record));
+                }
             }
             return written;
         }

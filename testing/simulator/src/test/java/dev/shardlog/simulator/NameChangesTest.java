@@ -212,6 +212,16 @@ class NameChangesTest {
     }
 
     @Test
+    void aFieldThatNoEarlierWriteHasIsAddedWithoutIndexers() {
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(producer.append(List.of(Write.upsert("blue", "a", "{\"code\":\"A-1\"}"))));
+        assertThat(http.await("PUT /blue/_mapping", "{\"properties\":{\"title\":{\"type\":\"text\"}}}")
+                        .path("acknowledged")
+                        .booleanValue())
+                .isTrue();
+    }
+
+    @Test
     void manyAliasesCanBeMadeAtOnce() {
         List<CompletableFuture<Http.Answer>> aliases = IntStream.range(0, 50)
                 .mapToObj(n -> send("writer-" + (1 + n % 2), "PUT /blue/_alias/tenant-" + n))

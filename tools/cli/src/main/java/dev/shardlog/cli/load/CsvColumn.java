@@ -36,11 +36,11 @@ final class CsvColumn {
         BOOLEAN
     }
 
-    /** A field of numbers would take it, and drop its zeros. */
-    private static final Pattern PADDED_CODE = Pattern.compile("[-+]?0[0-9]+");
+    /** A field of numbers would take it, and lose its zeros, its sign or its letter. */
+    private static final Pattern CODE = Pattern.compile("-?0[0-9]+|\\+[0-9]+|[0-9]+[eE][0-9]+");
 
-    /** A field of dates would take it for milliseconds, in 1973 or before. Four digits are a year. */
-    private static final Pattern NO_MOMENT = Pattern.compile("(?![0-9]{4}$)-?[0-9]{1,11}([.,][0-9]+)?");
+    /** A field of dates would take it for milliseconds. Four digits are a year, and 13 a moment of our time. */
+    private static final Pattern NO_MOMENT = Pattern.compile("(?!([0-9]{4}|[0-9]{13})$)-?[0-9]+([.,][0-9]+)?");
 
     private final String name;
     private final @Nullable FieldType mapped;
@@ -131,10 +131,14 @@ final class CsvColumn {
     }
 
     Type type() {
+        return type(pointsElsewhere);
+    }
+
+    private Type type(boolean doubtsCommas) {
         if (values > 0 && booleans == values) {
             return Type.BOOLEAN;
         }
-        if (values == 0 || wholes + points + commas < values || isAmbiguous()) {
+        if (values == 0 || wholes + points + commas < values || isAmbiguous() || (doubtsCommas && commas > 0)) {
             return Type.TEXT;
         }
         return wholes == values ? Type.WHOLE_NUMBER : Type.DECIMAL;
@@ -142,27 +146,26 @@ final class CsvColumn {
 
     /** Outside comma-separated files, 1.234 and 1,234 can each mean a thousand, unless another value settles it. */
     private boolean isAmbiguous() {
-        return (commas > 0 && (points > 0 || pointsElsewhere))
-                || (maybeThousands > 0 && maybeThousands == points + commas);
+        return (commas > 0 && points > 0) || (maybeThousands > 0 && maybeThousands == points + commas);
     }
 
     boolean hasDecimalPoints() {
         return points > 0 && type() == Type.DECIMAL;
     }
 
-    /** In a file whose decimals have points, 12,10 is as likely a list. A field of numbers settles that. */
+    /** In a file whose decimals have points, 12,10 is as likely a list. A field of fractions settles that. */
     void notePointsElsewhere() {
-        pointsElsewhere = mapped == null && maybeLists == commas;
+        pointsElsewhere = mapped != FieldType.DOUBLE && mapped != FieldType.FLOAT && maybeLists == commas;
     }
 
     /** Why a column that looks like numbers is text, or how its commas were read; null if there is nothing to explain. */
     @Nullable
     String caveat() {
+        if (type() == Type.DECIMAL && commas > 0 && (mapped == null || mapped.isNumeric())) {
+            return "column '" + name + "' is loaded as numbers with decimal commas: " + firstAmbiguity;
+        }
         if (mapped != null) {
             return null;
-        }
-        if (type() == Type.DECIMAL && commas > 0) {
-            return "column '" + name + "' is loaded as numbers with decimal commas: " + firstAmbiguity;
         }
         // One short word, such as NULL, stands for no value however often it comes.
         if (type() != Type.TEXT || 2 * (wholes + points + commas + amounts) < Math.max(1, values - placeholders)) {
@@ -180,11 +183,14 @@ final class CsvColumn {
         String value = cell.strip();
         String reason = null;
         if (mapped == FieldType.DATE) {
-            reason =
-                    NO_MOMENT.matcher(value).matches() ? "would be a moment near 1970; write it like 2026-01-31" : null;
+            reason = NO_MOMENT.matcher(value).matches()
+                    ? "would be taken for milliseconds; write it like 2026-01-31"
+                    : null;
         } else if (mapped != null && mapped.isNumeric()) {
-            if (PADDED_CODE.matcher(value).matches()) {
-                reason = "would lose its leading zeros";
+            if (CODE.matcher(value).matches()) {
+                reason = "would lose what marks it as a code";
+            } else if (pointsElsewhere && MAYBE_LIST.matcher(value).matches()) {
+                reason = "may be a list, since other columns have decimal points";
             } else if (commaMayBeDecimal
                     && isAmbiguous()
                     && MAYBE_THOUSANDS.matcher(value).matches()) {
@@ -209,6 +215,11 @@ final class CsvColumn {
     /** Writes a cell in a way that no other row and no index can change. */
     void writeAlone(String cell, JsonGenerator out) {
         write(cell, typeAlone(cell), out);
+    }
+
+    /** Writes a cell as its column's type, told from that column alone. */
+    void writeByColumn(String cell, JsonGenerator out) {
+        write(cell, type(false), out);
     }
 
     private Type typeAlone(String cell) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param header the row that names the columns; null if the file is empty
  * @param titleRows how many rows above it are left out
  * @param guessed whether nobody said which row the header is
- * @param columns the header's named cells, and those after them that rows fill
+ * @param columns the header's named cells, and those after them that most rows fill
  * @param usualWidth how many cells most rows have, empty last ones included; 0 if they do not agree
  */
 record CsvLayout(
@@ -79,8 +79,10 @@ record CsvLayout(
         List<Row> usual =
                 table.stream().filter(row -> row.cells().size() == width).toList();
         int usualWidth = 2 * usual.size() > table.size() ? width : 0;
-        int columns = header.cells().size() == usualWidth
-                ? usual.stream().mapToInt(Row::reach).max().orElseThrow()
+        // A stray delimiter fills an unnamed column too, so it takes most rows to make one.
+        int[] reaches = usual.stream().skip(1).mapToInt(Row::reach).sorted().toArray();
+        int columns = header.cells().size() == usualWidth && reaches.length > 0
+                ? Math.max(header.reach(), reaches[(reaches.length - 1) / 2])
                 : header.reach();
         return new CsvLayout(delimiter, quotes, header, titleRows, guessed, columns, usualWidth);
     }

@@ -173,14 +173,21 @@ final class CsvRows {
                 }
             });
         }
-        documents.finish(row.line(), () -> alone(row));
+        documents.finish(row.line(), () -> encode(row, CsvColumn::writeAlone));
+        if (file.hasMappedFields()) {
+            documents.supersede(row.line(), () -> encode(row, CsvColumn::writeByColumn));
+        }
     }
 
-    private byte[] alone(Row row) {
+    private interface CellWriter {
+        void write(CsvColumn column, String cell, JsonGenerator out);
+    }
+
+    private byte[] encode(Row row, CellWriter writer) {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         try (JsonGenerator out = JsonRows.JSON.createGenerator(json)) {
             out.writeStartObject();
-            forEachCell(row, (column, cell) -> column.writeAlone(cell, out));
+            forEachCell(row, (column, cell) -> writer.write(column, cell, out));
         }
         return json.toByteArray();
     }

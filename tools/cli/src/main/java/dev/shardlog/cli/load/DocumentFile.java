@@ -58,6 +58,10 @@ public final class DocumentFile {
         return new DocumentFile(path, options, fields);
     }
 
+    boolean hasMappedFields() {
+        return !mapped.isEmpty();
+    }
+
     /** Null if the index has no such field. */
     @Nullable
     FieldType typeOf(String field) {

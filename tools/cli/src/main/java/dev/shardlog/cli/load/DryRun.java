@@ -8,6 +8,7 @@ import dev.shardlog.client.api.Rejections;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.writes.DocumentWalker;
 import dev.shardlog.protocol.LogRecord;
+import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
 import dev.shardlog.runtime.Failure;
 import java.io.PrintWriter;
@@ -24,6 +25,9 @@ record DryRun(Mapping mapping, PrintWriter out) implements Function<List<Write>,
         List<Rejections.Rejection> rejected = new ArrayList<>();
         for (int row = 0; row < writes.size(); row++) {
             Write write = writes.get(row);
+            if (write.op() == Op.DELETE) {
+                continue;
+            }
             try {
                 DocumentWalker.check(mapping, write.doc(), LogRecord.LATEST_RULES);
             } catch (Failure | JacksonException refused) {

@@ -225,6 +225,7 @@ final class JsonShapes {
         out.writeStartObject();
         Set<String> names = new HashSet<>();
         String wrapped = null;
+        Set<String> wrappers = new HashSet<>();
         boolean isAction = false;
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String name = parser.currentName();
@@ -250,15 +251,20 @@ final class JsonShapes {
             if (name.equals(RowBuilder.RESERVED_ID)) {
                 parser.skipChildren();
             } else if (copyField(name, parser, out)) {
+                wrappers.add(name);
                 wrapped = "it only wraps a list, '" + name + "'; load the list itself, as a JSON array";
             } else if (mayBeAction) {
                 wrapped = "it is an action of _bulk, "
                         + (shape == Shape.BULK ? "where a document should be" : "unlike the first row");
+                wrappers.add(name);
                 isAction = shape == Shape.BULK;
             }
         }
         if (wrapped != null
-                && names.stream().filter(PAGING.asMatchPredicate().negate()).count() <= 1
+                && names.stream()
+                        .allMatch(name ->
+                                wrappers.contains(name) || PAGING.matcher(name).matches())
+                && wrappers.size() == 1
                 && (isAction || !documents.hasId())) {
             documents.spoil(wrapped);
         }

@@ -34,6 +34,7 @@ public final class LoadCommand extends CliCommand {
     private static final Duration PROGRESS_GAP = Duration.ofSeconds(1);
 
     private static final int FIELDS_SHOWN = 100;
+    private static final Set<FieldType> NUMBER_TYPES = Set.of(FieldType.LONG, FieldType.DOUBLE);
     private static final Set<FieldType> WHOLE_TYPES =
             Set.of(FieldType.LONG, FieldType.INTEGER, FieldType.SHORT, FieldType.BYTE);
 
@@ -142,6 +143,18 @@ public final class LoadCommand extends CliCommand {
         return fields;
     }
 
+    /** The file was read for these types, and another writer may have been first. */
+    private static void checkNoneWasMappedOtherwise(Map<String, Field> wanted, Map<String, Field> mapped) {
+        wanted.forEach((path, field) -> {
+            Field now = mapped.getOrDefault(path, field);
+            if (now.type() != field.type() && !(field.dynamicNumber() && NUMBER_TYPES.contains(now.type()))) {
+                throw Failure.invalid("the index has just mapped '" + path + "' as "
+                        + now.type().label() + ", not " + field.type().label()
+                        + ", and nothing was loaded; run the load again");
+            }
+        });
+    }
+
     /** A mapping does not show whether its whole numbers would widen, so this is known only afterwards. */
     private static void checkNoFractionWasCut(FieldTypes types, Map<String, Field> mapped) {
         mapped.forEach((path, field) -> {
@@ -164,6 +177,7 @@ public final class LoadCommand extends CliCommand {
             added.keySet().removeAll(existing.keySet());
             if (!added.isEmpty()) {
                 mapping.declare(added);
+                checkNoneWasMappedOtherwise(added, mapping.fields());
             }
             Loader loader = new Loader(
                     new CheckedAppend(client.newProducer(ProducerOptions.DEFAULT)::append, client.http()::rejections),

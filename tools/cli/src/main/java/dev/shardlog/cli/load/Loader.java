@@ -40,7 +40,7 @@ public final class Loader {
         void progress(Progress progress);
     }
 
-    private record Sent(CompletableFuture<Rejections> acks, List<Long> lines, int bytes) {}
+    private record Sent(CompletableFuture<Rejections> acks, List<Long> lines, long documents, int bytes) {}
 
     private final Function<List<Write>, CompletableFuture<Rejections>> append;
     private final String index;
@@ -84,6 +84,12 @@ public final class Loader {
                 ids.observe(id, line);
                 lines.add(line);
                 add(write);
+            }
+
+            @Override
+            public void superseded(long line, String id) {
+                lines.add(line);
+                add(Write.delete(index, id));
             }
 
             @Override
@@ -131,7 +137,9 @@ public final class Loader {
             awaitOldest();
         }
         if (!batch.isEmpty()) {
-            inFlight.add(new Sent(append.apply(batch), lines, batchBytes));
+            long documents =
+                    batch.stream().filter(write -> write.op() == Op.UPSERT).count();
+            inFlight.add(new Sent(append.apply(batch), lines, documents, batchBytes));
             bytesInFlight += batchBytes;
             batch = new ArrayList<>();
             lines = new ArrayList<>();
@@ -155,8 +163,8 @@ public final class Loader {
         bytesInFlight -= oldest.bytes();
         rejections.rejected().forEach(row -> listener.rejected(oldest.lines().get(row.ack()), row.reason()));
         rejected += rejections.rejected().size();
-        unchecked += rejections.unknown();
-        loaded += oldest.lines().size() - rejections.rejected().size();
+        unchecked += Math.min(rejections.unknown(), oldest.documents());
+        loaded += oldest.documents() - rejections.rejected().size();
         listener.progress(progress());
     }
 }

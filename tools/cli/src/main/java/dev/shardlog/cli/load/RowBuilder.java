@@ -29,6 +29,7 @@ final class RowBuilder {
     private @Nullable String id;
     private @Nullable String problem;
     private @Nullable String unfitIdField;
+    private @Nullable String derived;
     private int idRank;
     private boolean derivedAny;
 
@@ -53,6 +54,7 @@ final class RowBuilder {
         id = null;
         problem = null;
         unfitIdField = null;
+        derived = null;
         idRank = 0;
         return JsonRows.JSON.createGenerator(json);
     }
@@ -125,7 +127,16 @@ final class RowBuilder {
             return;
         }
         rows++;
-        sink.document(line, id == null ? derivedId(line, content.get()) : id, json.toByteArray());
+        derived = id == null ? derivedId(line, content.get()) : null;
+        sink.document(line, requireNonNullElse(id, derived), json.toByteArray());
+    }
+
+    /** Releases up to 0.3.0 derived the id of the row just finished from {@code former}. That document must go, or the row is there twice. */
+    void supersede(long line, Supplier<byte[]> former) {
+        String formerId = derived == null ? null : derivedId(line, former.get());
+        if (formerId != null && !formerId.equals(derived)) {
+            sink.superseded(line, formerId);
+        }
     }
 
     /** A rejected row is counted too, so that mending it leaves the derived ids of later rows as they were. */

@@ -9,4 +9,7 @@ public interface RowSink {
 
     /** Something that the reader decided about the file, which its owner should know. */
     void note(String text);
+
+    /** The row just given may be in the index under this id too, from an earlier load. */
+    default void superseded(long line, String id) {}
 }

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.documents.mapping.Field;
 import dev.shardlog.documents.values.FieldType;
+import dev.shardlog.runtime.Bytes;
 import dev.shardlog.testkit.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -78,6 +83,8 @@ class MisreadingTest implements RowSink {
             DOUBLE  | 24,50      | ask us | {'id':1,'v':24.50}
             BOOLEAN | TRUE       | maybe  | {'id':1,'v':true}
             DATE    | 20260203   | 2026   | line 2: the index maps 'v' as date, and '20260203' would be
+            DATE    | 20260203120000 | 2026 | line 2: the index maps 'v' as date
+            LONG    | 12E3       | 7      | line 2: the index maps 'v' as long
             DATE    | 2026       | 2027   | {'id':1,'v':'2026'}
             """)
     void aCellIsTypedByTheIndexOrRejected(FieldType type, String cell, String other, String row) throws IOException {
@@ -124,7 +131,7 @@ class MisreadingTest implements RowSink {
 
     @Test
     void aHeaderMayLeaveItsLastColumnsUnnamed() throws IOException {
-        read("f.csv", "id,title,color,\nA,Pot,red,sale\nB,Pan,blue,\n");
+        read("f.csv", "id,title,color,\nA,Pot,red,sale\nB,Pan,blue,new\n");
         assertThat(rows.getFirst()).isEqualTo("{'id':'A','title':'Pot','color':'red','column_4':'sale'}");
         assertThatThrownBy(() -> read("f.csv", "id,title,,\npot,Pot,red,sale\npan,Pan,blue,new\n"))
                 .hasMessageContaining("--header-line");
@@ -137,6 +144,42 @@ class MisreadingTest implements RowSink {
         assertThat(ids).hasSize(1);
         read("f.csv", "id;title;price\nA;Topf;12\nSumme;;12\n");
         assertThat(ids).containsExactly("A");
+    }
+
+    @Override
+    public void superseded(long line, String id) {
+        rows.add("supersedes " + id);
+    }
+
+    @Test
+    void aRowReplacesTheDocumentThatAnEarlierReleaseMadeOfIt() throws IOException {
+        mapped = Map.of("price", Field.DYNAMIC_DOUBLE);
+        read("f.csv", "price\n24\n24.5\n");
+        MessageDigest former = Bytes.newSha256();
+        former.update("f.csv".getBytes(UTF_8));
+        former.update(ByteBuffer.allocate(Long.BYTES).putLong(0, 1));
+        String id = Base64.getUrlEncoder()
+                .encodeToString(Arrays.copyOf(former.digest("{\"price\":24.0}".getBytes(UTF_8)), 15));
+        assertThat(rows).containsExactly("{'price':24.0}", "supersedes " + id, "{'price':24.5}");
+    }
+
+    @Test
+    void oneStrayDelimiterMakesNoColumn() throws IOException {
+        read("f.csv", "id,name,price,\nA,Pot,1,\nB,Lamp, small,2\nC,Pan,3,\n");
+        assertThat(ids).containsExactly("A", "C");
+    }
+
+    @Test
+    void aListIsNoFractionInAFieldOfWholeNumbers() throws IOException {
+        mapped = Map.of("v", Field.DYNAMIC_LONG);
+        read("f.csv", "id;price;v\nA;24.50;12,10\nB;9.90;5\n");
+        assertThat(ids).containsExactly("B");
+    }
+
+    @Test
+    void aDocumentMayHaveAListWithANameOfPaging() throws IOException {
+        read("f.jsonl", "{'title':'Home','links':[{'to':'a'}]}\n{'title':'Shop','pages':[{'n':1}]}");
+        assertThat(ids).hasSize(2);
     }
 
     @Test
