@@ -39,6 +39,9 @@ The random simulator has no check of its own for late orders.
 costs a commit. An order with no version gets 503 if it meets another about the same thing after 2 s, or in the half second after a stall that long. Hundreds of idle orders a second about one thing can hold up an order about that same thing, if it states a version. A client that closes
 its half of the connection must state a version. Nodes send a new command; stored data is unchanged.
 
+**A third tester** found that this narrowing had let through a late order with a pattern, and one that undid the aliases of a creation. A pattern now counts as every index, and a creation as a change of the aliases that it names.
+It also found that a repeated alias held up every mapping. A mapping now yields only to changes of its own name. No tester has tried these two mends.
+
 ## What is left
 
 Take a request with no version that the network holds, while its connection stays open as far as the node can see. The node then receives the same bytes, at the same moment, as from

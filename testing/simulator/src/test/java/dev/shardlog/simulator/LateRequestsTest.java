@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -383,6 +384,31 @@ final class LateRequestsTest {
                 send(SLOW, "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}", headers, false);
         world.runFor(Duration.ofSeconds(1));
         assertThat(late).isCompletedWithValueMatching(answer -> answer.status() == 503);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            POST /_aliases {'actions':[{'remove_index':{'index':'bl*'}}]} | DELETE /blue; PUT /blue
+            POST /_aliases {'actions':[{'remove_index':{'index':'bl*'}}]} | PUT /black
+            PUT /blue/_alias/shop | PUT /green {'aliases':{'shop':{}}}
+            DELETE /blue | PUT /bl*/_alias/live
+            PUT /shop/_mapping {'properties':{'a':{'type':'long'}}} | PUT /blue/_alias/shop
+            """)
+    void aLateOrderYieldsToOnesThatSpellItsNamesOtherwise(String order, String later) {
+        doing("PUT /blue").run();
+        HttpHeaders headers = asOfNow();
+        doing(later.split("; ")).run();
+        world.runFor(Duration.ofMillis(100));
+        assertThat(world.await(send(SLOW, order, headers, false)).status()).isEqualTo(503);
+    }
+
+    @Test
+    void anAliasHoldsUpNoMappingOfAnotherName() {
+        doing("PUT /blue", "PUT /logs").run();
+        HttpHeaders headers = asOfNow();
+        doing("PUT /logs/_alias/current").run();
+        String mapping = "PUT /blue/_mapping {'properties':{'a':{'type':'long'}}}";
+        assertThat(world.await(send(SLOW, mapping, headers, false)).status()).isEqualTo(200);
     }
 
     /** The node cannot tell this copy from a second deletion that is meant. */

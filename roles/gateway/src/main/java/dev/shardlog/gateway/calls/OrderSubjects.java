@@ -14,9 +14,11 @@ import tools.jackson.databind.JsonNode;
 public final class OrderSubjects {
     private static final String SWITCH = "switch";
     private static final String ALIASES = "aliases";
-    private static final String ALIASES_CHANGED = "aliases-changed";
+    private static final String ANY_ALIAS = "any-alias";
     private static final String INDEX = "index";
-    private static final String INDEX_CHANGED = "index-changed";
+    private static final String ANY_INDEX = "any-index";
+    private static final String INDEX_PATTERN = "index-pattern";
+    private static final String NAME_CHANGED = "name-changed";
     private static final String REGISTRATION = "registration";
 
     private OrderSubjects() {}
@@ -57,39 +59,64 @@ public final class OrderSubjects {
                 Subjects.named("commit", call.variable("name") + new String(call.body(), UTF_8)), registrationOf(call));
     }
 
+    /** A creation that names aliases changes those too. */
     public static Subjects indexes(ApiCall call) {
-        return new Subjects(
-                concat(named(INDEX, inPath(call)), named(INDEX_CHANGED, inPath(call))), named(INDEX, inPath(call)));
+        List<String> own = named(INDEX, inPath(call));
+        List<String> changed = concat(named(NAME_CHANGED, inPath(call)), List.of(ANY_INDEX));
+        JsonNode aliases = bodyOf(call).path("aliases");
+        if (!aliases.isEmpty()) {
+            own = concat(own, List.of(ALIASES));
+            changed = concat(changed, named(NAME_CHANGED, List.copyOf(aliases.propertyNames())));
+        }
+        return new Subjects(concat(own, changed), concat(own, List.of(INDEX_PATTERN)));
     }
 
-    /** It is about every alias, and about the indexes that it names, since it can delete one. */
+    /** It is about every alias, and about the indexes that it names, since it can delete one. A pattern names every index. */
     public static Subjects aliases(ApiCall call) {
-        List<String> own = concat(List.of(ALIASES), named(INDEX, concat(inPath(call), inBody(call))));
-        return new Subjects(concat(own, List.of(ALIASES_CHANGED)), own);
+        JsonNode body = bodyOf(call);
+        String alias = call.optional("name");
+        List<String> indexes = alias == null ? namesIn(body, "index", "indices") : inPath(call);
+        List<String> aliases = alias == null ? namesIn(body, "alias", "aliases") : List.of(alias.split(",", -1));
+        List<String> own = concat(List.of(ALIASES), named(INDEX, indexes));
+        List<String> overtakes = concat(
+                own,
+                hasPattern(aliases) || body.findValue("remove_index") != null
+                        ? List.of(ANY_ALIAS)
+                        : named(NAME_CHANGED, aliases));
+        return hasPattern(indexes)
+                ? new Subjects(concat(overtakes, List.of(INDEX_PATTERN)), concat(own, List.of(ANY_INDEX)))
+                : new Subjects(overtakes, own);
     }
 
     /** Its name may be an alias. */
     public static Subjects mapping(ApiCall call) {
         List<String> own = named("mapping", inPath(call));
-        return new Subjects(own, concat(concat(own, named(INDEX_CHANGED, inPath(call))), List.of(ALIASES_CHANGED)));
+        return new Subjects(own, concat(concat(own, named(NAME_CHANGED, inPath(call))), List.of(ANY_ALIAS)));
     }
 
     private static List<String> inPath(ApiCall call) {
         return List.of(call.indexes().split(",", -1));
     }
 
-    /** None if it is malformed, which its endpoint says. */
-    private static List<String> inBody(ApiCall call) {
+    /** Empty if it is malformed, which its endpoint says. */
+    private static JsonNode bodyOf(ApiCall call) {
         try {
-            JsonNode body = ApiJson.MAPPER.readTree(call.body());
-            return Stream.of("index", "indices")
-                    .flatMap(field -> body.findValues(field).stream())
-                    .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
-                    .flatMap(name -> Stream.of(name.asString("").split(",", -1)))
-                    .toList();
+            return ApiJson.MAPPER.readTree(call.body());
         } catch (JacksonException malformed) {
-            return List.of();
+            return ApiJson.MAPPER.missingNode();
         }
+    }
+
+    private static List<String> namesIn(JsonNode body, String... fields) {
+        return Stream.of(fields)
+                .flatMap(field -> body.findValues(field).stream())
+                .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+                .flatMap(name -> Stream.of(name.asString("").split(",", -1)))
+                .toList();
+    }
+
+    private static boolean hasPattern(List<String> names) {
+        return names.stream().anyMatch(name -> name.contains("*") || name.equals("_all"));
     }
 
     private static List<String> named(String kind, List<String> names) {
