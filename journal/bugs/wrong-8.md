@@ -14,3 +14,5 @@ was measured as slow, so one slow write and then silence trips nothing. A refuse
 **Tests.** `PlanTest.theGuardRollsBackATargetThatIsTooSlowToAnswerInEverySecond`, `PacerTest`.
 
 **Cost.** None measured. **Left.** A new coordinator forgets a refused rollback until the guard trips again.
+
+**The fix's own bug.** A new tester had one slow write on a quiet writer, and one slow second on another 4 s later, roll a switch back. Each writer now has its own spell: `PacerTest.twoHiccupsOfTwoWritersAreNoSlowSpell`.

@@ -34,11 +34,14 @@ final class Pacer {
     /** A writer reports a wait only when it ends, so between slow answers come seconds with none. */
     private static final Duration SLOW_REMEMBERED = SLOW_FOR.multipliedBy(2);
 
+    /** When a writer first and last reported slow answers, with no fast ones between. */
+    private record SlowSpell(long firstNs, long lastNs) {}
+
     private final class Watch {
         final long firstSeenNs = loop.nowNs();
 
-        /** When each writer whose latest answers were slow last reported them. */
-        final Map<String, Long> slowAtNs = new TreeMap<>();
+        /** Of each writer whose latest answers were slow. */
+        final Map<String, SlowSpell> spells = new TreeMap<>();
 
         long step = -1;
         long calmSinceNs;
@@ -49,15 +52,25 @@ final class Pacer {
             for (Member writer : state.members(Role.WRITER)) {
                 Traffic own = Traffic.of(conditions.getOrDefault(writer.name(), Condition.STARTING), plan.to());
                 if (writer.up() && isSlow(plan, own)) {
-                    slowAtNs.put(writer.name(), loop.nowNs());
+                    spells.merge(
+                            writer.name(),
+                            new SlowSpell(loop.nowNs(), loop.nowNs()),
+                            (old, now) -> new SlowSpell(old.firstNs(), now.lastNs()));
                 } else if (own.p99Micros() > 0) {
-                    slowAtNs.remove(writer.name());
+                    spells.remove(writer.name());
                 }
             }
-            slowAtNs.values().removeIf(atNs -> loop.hasElapsed(atNs, SLOW_REMEMBERED));
-            if (slowAtNs.isEmpty()) {
+            spells.values().removeIf(spell -> loop.hasElapsed(spell.lastNs(), SLOW_REMEMBERED));
+            if (!isSlow(plan, Traffic.of(state, conditions, plan.to()))) {
                 fastUntilNs = loop.nowNs();
             }
+        }
+
+        /** Either some writer was slow at every look, or one writer in all its answers. */
+        boolean hasStayedSlow() {
+            return loop.hasElapsed(fastUntilNs, SLOW_FOR)
+                    || spells.values().stream()
+                            .anyMatch(spell -> spell.lastNs() - spell.firstNs() >= SLOW_FOR.toNanos());
         }
     }
 
@@ -149,7 +162,7 @@ final class Pacer {
         if (traffic.distrusted() > 0 && loop.hasElapsed(watch.firstSeenNs, VERDICTS_LAG)) {
             return Optional.of(plan.to() + " stopped answering " + traffic.distrusted() + " of the writers");
         }
-        return isSlow(plan, traffic) && loop.hasElapsed(watch.fastUntilNs, SLOW_FOR)
+        return isSlow(plan, traffic) && watch.hasStayedSlow()
                 ? Optional.of("the p99 wait on " + plan.to() + " stayed over "
                         + plan.pacing().maxP99Millis() + " ms, and was " + traffic.p99Micros() / 1000 + " ms")
                 : Optional.empty();

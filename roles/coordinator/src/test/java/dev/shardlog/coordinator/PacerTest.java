@@ -17,6 +17,7 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.runtime.Address;
 import dev.shardlog.runtime.Condition;
 import dev.shardlog.testkit.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,31 @@ final class PacerTest {
     private void move(int shard, String to, Pacing pacing) {
         state = state.apply(new OrderCommand.Switch(state.order().version(), to, List.of(shard), pacing));
         state = state.apply(new OrderCommand.Clear(state.order().version(), List.of(shard)));
+    }
+
+    private static Condition withP99(long millis) {
+        Map<String, Long> figures = new HashMap<>();
+        new Traffic(millis == 0 ? 0 : 1, 0, 0, 0, 1000 * millis, 0).report("sound", figures);
+        return new Condition("", figures);
+    }
+
+    @Test
+    void twoHiccupsOfTwoWritersAreNoSlowSpell() {
+        join("quiet", Role.WRITER, "");
+        join("busy", Role.WRITER, "");
+        join("server", Role.OBJECT_LOG, "gone");
+        move(0, "sound", new Pacing(0, 0, false, 60_000, 200, null));
+        World world = new World(1);
+        Pacer pacer = new Pacer(world.start("coordinator"), () -> 0);
+
+        for (int second = 0; second <= 4; second++) {
+            var conditions =
+                    Map.of("quiet", withP99(second == 0 ? 350 : 0), "busy", withP99(second % 4 == 0 ? 350 : 5));
+            assertThat(pacer.plan(state, Optional.of(conditions))).isEmpty();
+            world.runFor(Duration.ofSeconds(1));
+        }
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(pacer.plan(state, Optional.of(Map.of("busy", withP99(350))))).isPresent();
     }
 
     @Test
