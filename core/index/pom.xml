@@ -28,5 +28,10 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.shardlog</groupId>
+      <artifactId>shardlog-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,4 +20,4 @@ an indexer's partitions share one budget.
 
 **Cost.** An update past the limit is applied, but gets a 500 that says so: the gateway cannot know a document's size before it logs the write. Sources may take a twelfth of an indexer's heap. Speed was not measured.
 
-**Left.** Several gateways together can still outrun an indexer's budget, which gives such 500s. Documents count whole, since only the gateway has the filter. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.
+**Left.** Several gateways together can still outrun an indexer's budget, which gives such 500s. Documents count whole, since only the gateway has the filter: `ReturnedSourcesTest.onlyWhatIsReturnedCountsTowardTheLimit` is expected to fail. A keyed update keeps its whole source on disk for ten minutes. Other indexes in the same shard wait for the costly writes before theirs.

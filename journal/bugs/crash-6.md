@@ -1,5 +1,7 @@
 # crash-6: legal requests stopped or froze a node
 
+**Open in part.**
+
 **Found by** the testers of stress and search, which are models.
 
 **Cause.** Requests were charged their bytes, and these took far more.
@@ -17,4 +19,6 @@
 
 **Cost.** Many large bulks at once get 429s sooner. Three new limits. Speed was not measured.
 
-**Left.** One tree may still take 85 MB, and only those of searches and `_rejections` are added up. 128 patterns on 50,000 names hold the loop for perhaps a second, which was not tried.
+**Left.** One tree may still take 85 MB, and only those of searches and `_rejections` are added up. 
+A tester froze a gateway with 200 lists of 128 long patterns in one `_msearch`. `Names.matches` is now far cheaper, but the limit is still for each list, and lists are resolved on the loop.
+`SearchMemoryTest.aChangeOfAliasesHasALimitOnAllItsPatterns` is expected to fail.

@@ -9,8 +9,7 @@ Sorts and aggregations need one type everywhere, so if one of their fields has c
 
 **Elsewhere.** `_count`, `post_filter`, the filters of aggregations and the survey take the same path. Gets use no mapping.
 
-**A tester's find against the fix.** A fuzzy word matched only the spellings of the survey, so one that arrived before the search round was missed, with no change of mapping. `Scoring` now adds those of its own view, at the cost of looking twice.
-If more spellings exist than `max_expansions`, one that has just gone can still hold a place.
+A tester then found wrong-22, of the same kind.
 
 **Wrong guess.** Planning again on every newer version. A feed of new fields would outrun each search of all fields.
 

@@ -11,7 +11,7 @@
 | A field listed twice, and `*^2` | Boosts were multiplied, and the pattern was not seen as lenient |
 | `cross_fields` on sparse fields | OpenSearch caps a word's frequency by the sparsest field's words |
 | A `range` of one boolean, `avg_as_string`, `_source=false` with includes | Each follows OpenSearch |
-| Three `terms` within each other | Spare buckets passed the limit. Indexers return fewer at first where they could |
+| Three `terms` within each other | Spare buckets passed the limit. The search is then sent again with fewer |
 | A late page | Every earlier hit came with its source. Only those around the page do |
 | A rounded `search_after`, `track_total_hits: -1`, blank lines in `_bulk` and `_msearch` | They are taken |
 
@@ -19,6 +19,9 @@
 
 **Tests.** The last section of `edges.txt`, which is compared with OpenSearch 3.5; three in `SearchingTest`; `LatePagesTest`. The rounded `search_after` and the nested facets were not compared with OpenSearch.
 
-**Cost.** A late page can take another round. Nested facets go to the thorough round more often. Not measured.
+**A tester's finds against the fix.** Thinning the spare buckets in advance made exact facets inexact; now it waits for a refusal. A late page over two indexes fetched too much, since places count within each; now each index's
+lacking sources are asked for in turn, and those in hand are kept.
+
+**Cost.** A late page can take another round for each index, and nested facets one more. Not measured.
 
 **Left.** `PUT /ALIAS/_mapping` on several indexes was reported as refused, and not looked at.

@@ -139,6 +139,7 @@ final class AliasActions {
 
     /** Unlike those of a search, these never stand for an alias, and each must find an index. */
     private Set<String> indexes(List<String> parts) {
+        Names.checkLength(parts);
         Set<String> indexes = new TreeSet<>();
         boolean afterPattern = false;
         for (String part : parts.equals(List.of("_all")) ? List.of("*") : parts) {

@@ -108,7 +108,11 @@ public final class IndexerMessages {
         Part with(int place, Hit hit) {
             List<Hit> changed = new ArrayList<>(best);
             changed.set(place, hit);
-            return new Part(scope, total, exact, bestScore, changed, aggregations);
+            return withHits(changed);
+        }
+
+        Part withHits(List<Hit> hits) {
+            return new Part(scope, total, exact, bestScore, hits, aggregations);
         }
     }
 

@@ -1,5 +1,9 @@
 package dev.shardlog.query;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -37,6 +41,15 @@ final class Rounds {
 
     /** A get costs about as much as seven sources in an answer, so a source is sent if it is needed one time in seven. */
     private static final double DEVIATIONS_OF_SOURCES = 1;
+
+    private static final int FIRST_MARGIN = 16;
+
+    /** A sequence number names one write of a document. */
+    private record Source(int scope, String id, long seqNo) {
+        static Source of(int scope, Document document) {
+            return new Source(scope, document.id(), document.seqNo());
+        }
+    }
 
     private final ClusterState state;
     private final ReplicaSelector selector;
@@ -126,8 +139,11 @@ final class Rounds {
         /** A hit has changed since it was found. Its new source might not match, so the group must search again. */
         private boolean outdated;
 
-        /** How many more sources to ask for on each side of a late page. It doubles, so changing documents cannot outrun it. */
-        private int margin = 8;
+        /** By scope, how many more sources to ask for on each side of a late page. It doubles, so changing documents cannot outrun it. */
+        private final Map<Integer, Integer> margins = new HashMap<>();
+
+        /** What {@link #parts} count as in the caller's memory. */
+        private long bytes;
 
         Share(Scatter.Group group) {
             this.group = group;
@@ -148,7 +164,8 @@ final class Rounds {
         CompletableFuture<Done> find(Search wanted) {
             return ask(again -> new IndexerMessages.SearchPartitions(group.targets(), wanted, statistics, asker, again))
                     .thenApply(answer -> {
-                        caller.memory().add(answer.found().bytes());
+                        caller.memory().add(answer.found().bytes() - bytes);
+                        bytes = answer.found().bytes();
                         parts = new ArrayList<>(answer.found().parts());
                         return Done.DONE;
                     });
@@ -177,29 +194,46 @@ final class Rounds {
             }
         }
 
-        /** The same for a late page, which searches again for the sources around those that are lacking. */
+        /** The same for a late page, which searches again for the sources that one index lacks, since places count within each. */
         void completeLate(List<Ranking.Ranked> best, List<CompletableFuture<Done>> asked) {
-            IntSummaryStatistics shown = new IntSummaryStatistics();
+            NavigableMap<Integer, IntSummaryStatistics> lacking = new TreeMap<>();
+            Map<Source, Document> held = new HashMap<>();
             boolean mayHaveMore = false;
-            boolean lacks = false;
             for (int rank = 0; rank < best.size(); rank++) {
                 Ranking.Ranked ranked = best.get(rank);
-                if (isOwn(ranked.part())) {
-                    mayHaveMore |= !whole && ranked.place() == brief.top() - 1 && brief.top() < search.top();
-                    if (rank >= search.firstSource()) {
-                        shown.accept(ranked.place());
-                        lacks |= ranked.hit().document().source().length == 0;
-                    }
+                if (!isOwn(ranked.part())) {
+                    continue;
+                }
+                int scope = ranked.part().scope();
+                Document document = ranked.hit().document();
+                mayHaveMore |= !whole && ranked.place() == brief.top() - 1 && brief.top() < search.top();
+                if (rank >= search.firstSource() && document.source().length > 0) {
+                    held.put(Source.of(scope, document), document);
+                } else if (rank >= search.firstSource()) {
+                    lacking.computeIfAbsent(scope, first -> new IntSummaryStatistics()).accept(ranked.place());
                 }
             }
             if (mayHaveMore) {
                 whole = true;
-                asked.add(find(search.withTop(search.top(), 0, 0)));
-            } else if (lacks) {
-                margin *= 2;
+                asked.add(findKeeping(search.withTop(search.top(), 0, 0), held));
+            } else if (!lacking.isEmpty()) {
+                IntSummaryStatistics places = lacking.firstEntry().getValue();
+                int margin = margins.merge(lacking.firstKey(), FIRST_MARGIN, (last, first) -> Math.min(2 * last, search.top()));
                 int top = whole ? search.top() : brief.top();
-                asked.add(find(search.withTop(top, Math.max(0, shown.getMin() - margin), shown.getMax() + margin)));
+                asked.add(findKeeping(search.withTop(top, Math.max(0, places.getMin() - margin), places.getMax() + margin), held));
             }
+        }
+
+        private CompletableFuture<Done> findKeeping(Search wanted, Map<Source, Document> held) {
+            return find(wanted).thenApply(found -> {
+                parts.replaceAll(part -> part.withHits(part.best().stream()
+                        .map(hit -> new Hit(hit.score(), hit.sort(), held.getOrDefault(Source.of(part.scope(), hit.document()), hit.document())))
+                        .toList()));
+                long kept = held.values().stream().mapToLong(document -> document.source().length).sum();
+                caller.memory().add(kept);
+                bytes += kept;
+                return found;
+            });
         }
 
         @SuppressWarnings("ReferenceEquality") // Equal parts may be of different groups.

@@ -1,5 +1,6 @@
 package dev.shardlog.query;
 
+import dev.shardlog.query.model.Aggregation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -238,7 +239,15 @@ public final class Searching {
                     })
                     .thenCompose(request -> {
                         Scatter.Caller caller = new Scatter.Caller(parameters, own, own.bytes());
-                        return scatter.search(state, searchOf.apply(request), caller)
+                        Search search = searchOf.apply(request);
+                        return scatter.search(state, search, caller)
+                                .exceptionallyCompose(error -> {
+                                    Failure failure = Failure.of(error);
+                                    if (!failure.getMessage().equals(Aggregation.tooManyBuckets().getMessage())) {
+                                        throw failure;
+                                    }
+                                    return scatter.search(state, search.withFewerSpareBuckets(), caller);
+                                })
                                 .thenApply(parts -> new Found<>(request, caller, parts));
                     });
         }

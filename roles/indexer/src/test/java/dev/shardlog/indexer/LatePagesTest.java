@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,10 +23,12 @@ class LatePagesTest {
 
     /** With {@code skewed}, the first shard has all the first hits, so that no group has its likely share. */
     @ParameterizedTest
-    @CsvSource({"1, false", "3, false", "3, true"})
-    void aLatePageHasItsSources(int groups, boolean skewed) {
+    @CsvSource({"1, false, 1", "3, false, 1", "3, true, 1", "1, false, 2", "3, false, 2"})
+    void aLatePageHasItsSources(int groups, boolean skewed, int indexes) {
         Rig rig = new Rig(1, 3, groups, 1, groups).startAll();
-        rig.create("shop", "{\"pad\":{\"type\":\"text\",\"index\":false}}");
+        for (String index : List.of("shop", "shop-b")) {
+ rig.create(index, "{\"pad\":{\"type\":\"text\",\"index\":false}}");
+}
         String pad = "x".repeat(8000);
         int[] ids = IntStream.range(0, PRODUCTS)
                 .map(n -> skewed ? Write.shardOf("shop", "" + n, 3) * PRODUCTS + n : n)
@@ -33,7 +36,7 @@ class LatePagesTest {
                 .map(key -> key % PRODUCTS)
                 .toArray();
         for (int rank = 0; rank < PRODUCTS; rank++) {
-            rig.append(Write.upsert("shop", "" + ids[rank], "{\"rank\":%d,\"pad\":\"%s\"}".formatted(rank, pad)));
+            rig.append(Write.upsert(rank % 10 == 0 && indexes > 1 ? "shop-b" : "shop", "" + ids[rank], "{\"rank\":%d,\"pad\":\"%s\"}".formatted(rank, pad)));
         }
         rig.refresh("shop");
         SimNode gateway = rig.world.start("small-gateway");
@@ -48,7 +51,7 @@ class LatePagesTest {
 
         for (int from : new int[] {95, 395, 700, 1190}) {
             byte[] search = ("{\"from\":" + from + ",\"sort\":[\"rank\"]}").getBytes(UTF_8);
-            JsonNode hits = rig.await(client.searching().search("shop", SearchParameters.NONE, search))
+            JsonNode hits = rig.await(client.searching().search("shop*", SearchParameters.NONE, search))
                     .at("/hits/hits");
             assertThat(hits)
                     .map(hit -> hit.at("/_source/rank").intValue())

@@ -1,5 +1,6 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.testkit.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,6 +85,17 @@ class SearchMemoryTest {
                         Failure.class, failure -> assertThat(failure.kind()).isEqualTo(kind));
         assertThat(rig.await(send("{'size':300}")).at("/hits/hits")).hasSize(300);
         assertThat(client.searching().memory().grantedBytes()).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "crash-6", failsWith = "the patterns of all its actions")
+    void aChangeOfAliasesHasALimitOnAllItsPatterns() {
+        rig.startAll().create("shop", "{}");
+        String action = "{\"add\":{\"alias\":\"all\",\"indices\":[" + joined(128, n -> "\"s*\"") + "]}}";
+        byte[] actions = ("{\"actions\":[" + joined(1000, n -> action) + "]}").getBytes(UTF_8);
+        assertThat(catchThrowable(() -> rig.await(rig.indexes.changeAliases(actions))))
+                .as("the patterns of all its actions are refused before each is tried on every name, on the loop")
+                .isInstanceOf(Failure.class);
     }
 
     @Test

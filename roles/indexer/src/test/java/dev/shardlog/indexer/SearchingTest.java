@@ -1,5 +1,7 @@
 package dev.shardlog.indexer;
 
+import dev.shardlog.query.IndexerMessages;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -234,5 +236,24 @@ class SearchingTest {
         JsonNode reply = ask(shop, "{" + terms + "," + terms + "," + terms + "}}}}}}}");
 
         assertThat(reply.get("aggregations").findValues("doc_count")).hasSize(1110);
+    }
+
+    @Test
+    void aGenerousInnerSizeCostsTheOuterFacetNoSpareBuckets() {
+        Rig shop = new Rig(1, 2, 2, 1, 2).startAll();
+        shop.create("shop", "{\"a\":{\"type\":\"keyword\"}}");
+        IntStream.range(0, 40).forEach(n -> shop.append(Write.upsert("shop", "" + n, "{\"a\":\"v" + n + "\"}")));
+        shop.refresh("shop");
+        AtomicInteger rounds = new AtomicInteger();
+        shop.world.wires().drop(message -> {
+            if (!message.answer() && message.request() instanceof IndexerMessages.SearchPartitions asked && asked.search().thorough()) {
+                rounds.incrementAndGet();
+            }
+            return false;
+        });
+
+        ask(shop, "{'aggs':{'t':{'terms':{'field':'a'},'aggs':{'u':{'terms':{'field':'a','size':10000}}}}}}");
+
+        assertThat(rounds).as("the first round settles it").hasValue(0);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -11,8 +12,8 @@ import tools.jackson.databind.JsonNode;
 class ReturnedSourcesTest {
     private static final int UPDATES = 80;
 
-    @Test
-    void updatesPastTheLimitOnSourcesAreAppliedAndSaySo() {
+    /** The items of a bulk whose updates each ask for one number of a large document. */
+    private static JsonNode updates() {
         Scene scene = new Scene(1, new SimCluster.Shape(2, 3, 1, 2, 3, 2, 2, Duration.ofDays(1)), "brokers");
         Http http = new Http(scene.cluster, "shop");
         http.await("PUT /shop", "{\"mappings\":{\"properties\":{\"manual\":{\"type\":\"text\",\"index\":false}}}}");
@@ -26,6 +27,20 @@ class ReturnedSourcesTest {
                                 .collect(Collectors.joining()))
                 .get("items");
 
+        assertThat(http.await("GET /shop/_doc/a", "").at("/_source/n").intValue())
+                .isEqualTo(UPDATES);
+        return items;
+    }
+
+    @Test
+    @KnownBug(id = "crash-1", failsWith = "a small answer")
+    void onlyWhatIsReturnedCountsTowardTheLimit() {
+        assertThat(updates().findValuesAsString("status")).as("a small answer").containsOnly("200");
+    }
+
+    @Test
+    void updatesPastTheLimitOnSourcesAreAppliedAndSaySo() {
+        JsonNode items = updates();
         for (int n = 1; n <= UPDATES; n++) {
             JsonNode item = items.get(n - 1).get("update");
             if (item.get("status").intValue() == 200) {
@@ -35,7 +50,5 @@ class ReturnedSourcesTest {
             }
         }
         assertThat(items.findValuesAsString("status")).containsOnly("200", "500");
-        assertThat(http.await("GET /shop/_doc/a", "").at("/_source/n").intValue())
-                .isEqualTo(UPDATES);
     }
 }

@@ -185,13 +185,17 @@ public final class Names {
     /** The names and patterns of a list, checked. */
     public static List<String> parts(String expression) {
         List<String> parts = List.of((expression.equals("_all") ? "*" : expression).split(",", MOST_IN_LIST + 1));
+        checkLength(parts);
+        parts.forEach(part -> WriteRules.checkIndex(part.replace('*', 'x')));
+        return parts;
+    }
+
+    public static void checkLength(List<String> parts) {
         if (parts.size() > MOST_IN_LIST
                 || parts.stream().filter(part -> part.contains("*")).count() > MOST_PATTERNS) {
             throw Failure.invalid("a list of indexes may have at most " + MOST_IN_LIST + " names, of which "
                     + MOST_PATTERNS + " may be patterns");
         }
-        parts.forEach(part -> WriteRules.checkIndex(part.replace('*', 'x')));
-        return parts;
     }
 
     /** Every name that has ever been used. */
@@ -203,20 +207,21 @@ public final class Names {
 
     /** A star stands for any run of characters. */
     public static boolean matches(String pattern, String text) {
-        String[] pieces = pattern.split("\\*", -1);
-        if (pieces.length == 1 || !text.startsWith(pieces[0])) {
+        int star = pattern.indexOf('*');
+        if (star < 0 || !text.regionMatches(0, pattern, 0, star)) {
             return pattern.equals(text);
         }
-        int at = pieces[0].length();
-        for (int i = 1; i < pieces.length - 1; i++) {
-            at = text.indexOf(pieces[i], at);
+        // It is tried on many names, so it cuts out only the pieces that it reaches.
+        int at = star;
+        for (int next = pattern.indexOf('*', star + 1); next >= 0; star = next, next = pattern.indexOf('*', star + 1)) {
+            at = next == star + 1 ? at : text.indexOf(pattern.substring(star + 1, next), at);
             if (at < 0) {
                 return false;
             }
-            at += pieces[i].length();
+            at += next - star - 1;
         }
-        String last = pieces[pieces.length - 1];
-        return text.length() - last.length() >= at && text.endsWith(last);
+        int last = pattern.length() - star - 1;
+        return text.length() - last >= at && text.regionMatches(text.length() - last, pattern, star + 1, last);
     }
 
     public static Failure noSuchIndex(String name) {

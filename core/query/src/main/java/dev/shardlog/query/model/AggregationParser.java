@@ -48,18 +48,17 @@ public final class AggregationParser {
         return columns;
     }
 
-    /**
-     * Reads the aggregations of a search. Where {@code terms} within each other could pass the limit on buckets only by the spare
-     * ones that indexers return, they return fewer at first.
-     */
     public List<Aggregation> parse(JsonNode search) {
-        List<Aggregation> parsed = parseWithin(search, 0);
-        for (int step = 0;
-                step < THINNINGS && mostBuckets(parsed) * mappings.size() > Aggregation.MAX_BUCKETS;
-                step++) {
-            parsed = thinned(parsed);
+        return parseWithin(search, 0);
+    }
+
+    /** The same aggregations, with so few spare buckets that {@code terms} within each other cannot pass the limit by those. */
+    static List<Aggregation> thinnedToFit(List<Aggregation> aggregations, int indexes) {
+        List<Aggregation> thin = aggregations;
+        for (int step = 0; step < THINNINGS && mostBuckets(thin) * indexes > Aggregation.MAX_BUCKETS; step++) {
+            thin = thinned(thin);
         }
-        return parsed;
+        return thin;
     }
 
     /** A histogram's are not known. */

@@ -124,6 +124,12 @@ public record Search(
                 plan);
     }
 
+    /** For when an indexer has found too many buckets. */
+    public Search withFewerSpareBuckets() {
+        List<Aggregation> thin = AggregationParser.thinnedToFit(aggregations, scopes.size());
+        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, thin, false, firstSource, sources, plan);
+    }
+
     public Search thoroughly() {
         return new Search(
                 scopes, sort, after, top, countUpTo, trackScores, source, aggregations, true, firstSource, top, plan);
