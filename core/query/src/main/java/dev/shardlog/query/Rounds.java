@@ -1,9 +1,5 @@
 package dev.shardlog.query;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
@@ -18,8 +14,12 @@ import dev.shardlog.query.model.Statistics;
 import dev.shardlog.runtime.Done;
 import dev.shardlog.runtime.Futures;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -210,7 +210,8 @@ final class Rounds {
                 if (rank >= search.firstSource() && document.source().length > 0) {
                     held.put(Source.of(scope, document), document);
                 } else if (rank >= search.firstSource()) {
-                    lacking.computeIfAbsent(scope, first -> new IntSummaryStatistics()).accept(ranked.place());
+                    lacking.computeIfAbsent(scope, first -> new IntSummaryStatistics())
+                            .accept(ranked.place());
                 }
             }
             if (mayHaveMore) {
@@ -218,18 +219,25 @@ final class Rounds {
                 asked.add(findKeeping(search.withTop(search.top(), 0, 0), held));
             } else if (!lacking.isEmpty()) {
                 IntSummaryStatistics places = lacking.firstEntry().getValue();
-                int margin = margins.merge(lacking.firstKey(), FIRST_MARGIN, (last, first) -> Math.min(2 * last, search.top()));
+                int margin = margins.merge(
+                        lacking.firstKey(), FIRST_MARGIN, (last, first) -> Math.min(2 * last, search.top()));
                 int top = whole ? search.top() : brief.top();
-                asked.add(findKeeping(search.withTop(top, Math.max(0, places.getMin() - margin), places.getMax() + margin), held));
+                asked.add(findKeeping(
+                        search.withTop(top, Math.max(0, places.getMin() - margin), places.getMax() + margin), held));
             }
         }
 
         private CompletableFuture<Done> findKeeping(Search wanted, Map<Source, Document> held) {
             return find(wanted).thenApply(found -> {
                 parts.replaceAll(part -> part.withHits(part.best().stream()
-                        .map(hit -> new Hit(hit.score(), hit.sort(), held.getOrDefault(Source.of(part.scope(), hit.document()), hit.document())))
+                        .map(hit -> new Hit(
+                                hit.score(),
+                                hit.sort(),
+                                held.getOrDefault(Source.of(part.scope(), hit.document()), hit.document())))
                         .toList()));
-                long kept = held.values().stream().mapToLong(document -> document.source().length).sum();
+                long kept = held.values().stream()
+                        .mapToLong(document -> document.source().length)
+                        .sum();
                 caller.memory().add(kept);
                 bytes += kept;
                 return found;

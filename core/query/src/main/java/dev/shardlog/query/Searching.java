@@ -1,11 +1,11 @@
 package dev.shardlog.query;
 
-import dev.shardlog.query.model.Aggregation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.shardlog.cluster.ClusterState;
 import dev.shardlog.documents.mapping.Mapping;
 import dev.shardlog.documents.values.Json;
+import dev.shardlog.query.model.Aggregation;
 import dev.shardlog.query.model.AggregationMerger;
 import dev.shardlog.query.model.Plan;
 import dev.shardlog.query.model.Search;
@@ -243,7 +243,8 @@ public final class Searching {
                         return scatter.search(state, search, caller)
                                 .exceptionallyCompose(error -> {
                                     Failure failure = Failure.of(error);
-                                    if (!failure.getMessage().equals(Aggregation.tooManyBuckets().getMessage())) {
+                                    if (!failure.getMessage()
+                                            .equals(Aggregation.tooManyBuckets().getMessage())) {
                                         throw failure;
                                     }
                                     return scatter.search(state, search.withFewerSpareBuckets(), caller);

@@ -1,6 +1,5 @@
 package dev.shardlog.indexer;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.shardlog.query.SearchParameters;
 import dev.shardlog.query.model.SearchMemory;
 import dev.shardlog.testkit.SimNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,8 +27,8 @@ class LatePagesTest {
     void aLatePageHasItsSources(int groups, boolean skewed, int indexes) {
         Rig rig = new Rig(1, 3, groups, 1, groups).startAll();
         for (String index : List.of("shop", "shop-b")) {
- rig.create(index, "{\"pad\":{\"type\":\"text\",\"index\":false}}");
-}
+            rig.create(index, "{\"pad\":{\"type\":\"text\",\"index\":false}}");
+        }
         String pad = "x".repeat(8000);
         int[] ids = IntStream.range(0, PRODUCTS)
                 .map(n -> skewed ? Write.shardOf("shop", "" + n, 3) * PRODUCTS + n : n)
@@ -36,7 +36,10 @@ class LatePagesTest {
                 .map(key -> key % PRODUCTS)
                 .toArray();
         for (int rank = 0; rank < PRODUCTS; rank++) {
-            rig.append(Write.upsert(rank % 10 == 0 && indexes > 1 ? "shop-b" : "shop", "" + ids[rank], "{\"rank\":%d,\"pad\":\"%s\"}".formatted(rank, pad)));
+            rig.append(Write.upsert(
+                    rank % 10 == 0 && indexes > 1 ? "shop-b" : "shop",
+                    "" + ids[rank],
+                    "{\"rank\":%d,\"pad\":\"%s\"}".formatted(rank, pad)));
         }
         rig.refresh("shop");
         SimNode gateway = rig.world.start("small-gateway");

@@ -1,11 +1,10 @@
 package dev.shardlog.indexer;
 
-import dev.shardlog.query.IndexerMessages;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shardlog.protocol.Write;
+import dev.shardlog.query.IndexerMessages;
 import dev.shardlog.query.model.TieOrder;
 import dev.shardlog.runtime.Failure;
 import java.math.BigDecimal;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -246,7 +246,9 @@ class SearchingTest {
         shop.refresh("shop");
         AtomicInteger rounds = new AtomicInteger();
         shop.world.wires().drop(message -> {
-            if (!message.answer() && message.request() instanceof IndexerMessages.SearchPartitions asked && asked.search().thorough()) {
+            if (!message.answer()
+                    && message.request() instanceof IndexerMessages.SearchPartitions asked
+                    && asked.search().thorough()) {
                 rounds.incrementAndGet();
             }
             return false;

@@ -1,8 +1,8 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.testkit.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shardlog.testkit.KnownBug;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -27,7 +27,9 @@ class FieldSizeTest {
                 LeafReader segment = index.leaves().getFirst().reader();
                 FixedBitSet live = new FixedBitSet(2);
                 live.set(1);
-                assertThat(new FieldSize(segment, "shop/about").among(segment, live).words())
+                assertThat(new FieldSize(segment, "shop/about")
+                                .among(segment, live)
+                                .words())
                         .as("the live words")
                         .isEqualTo(1045);
             }

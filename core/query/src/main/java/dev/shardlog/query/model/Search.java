@@ -127,7 +127,8 @@ public record Search(
     /** For when an indexer has found too many buckets. */
     public Search withFewerSpareBuckets() {
         List<Aggregation> thin = AggregationParser.thinnedToFit(aggregations, scopes.size());
-        return new Search(scopes, sort, after, top, countUpTo, trackScores, source, thin, false, firstSource, sources, plan);
+        return new Search(
+                scopes, sort, after, top, countUpTo, trackScores, source, thin, false, firstSource, sources, plan);
     }
 
     public Search thoroughly() {
