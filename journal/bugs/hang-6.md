@@ -1,6 +1,6 @@
 # hang-6: retries multiply their own work
 
-**Three parts are fixed; one is open.**
+**Partly fixed; two parts are open.**
 
 **Found by** the testers of the log and the object log, the stress tester and a reviewer (models).
 
@@ -23,3 +23,6 @@ The window at first shrank for every slow failure, and a tester showed that one 
 
 **Left.** One object must still pass in 10 s. On a link that is narrower than that, packs, windows and snapshots never pass, and a sound snapshot can be called damaged. No fix was tried.
 `FailingCallsTest.aPackGetsThroughALinkThatIsTooNarrowForItsTimeout` shows it.
+
+A tail repair onto a slow broker still repeats its work. A tester, with an fsync of 0.7 s there, saw 617 MB written for 200 MB of log in 55 s, and all 32 shards still closed. A repair whose steps take over 0.5 s is
+taken for stalled and replaced; the broker's refusals and steps that time out may add to it, which was not traced. There was no time for a fix. `BrokerSealTest.soIsItOntoASlowBroker` shows the first cause.

@@ -17,6 +17,7 @@
 **Wrong guesses.** Recording the label at each start would lock the real bucket out after one start on a stale copy that wrote nothing. Putting it before the first upload added a
 GET, a PUT and a GET to a switch's first write, and `LeadInTest` failed. It is now stored at the start, and only a GET of it and the commit run beside the upload. I first left that GET out, and a tester showed that a bucket which was mended or restored
 under an idle service was then locked out. The upload at first waited for the commit without limit, and a tester showed that slow metadata then held writes for up to 7 s.
+After the mend that tester's case passed twice, and once had one write wait 0.84 s, which was not traced.
 
 **Test.** Eight tests in `CheckedBucketTest`, of which five fail without the fix and three guard against my own mistakes; `EndpointSelectorTest`; `EndToEndTest` for `up`.
 

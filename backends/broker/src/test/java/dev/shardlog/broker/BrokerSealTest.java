@@ -1,5 +1,7 @@
 package dev.shardlog.broker;
 
+import dev.shardlog.testkit.KnownBug;
+
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static dev.shardlog.broker.Scene.sent;
@@ -308,6 +310,16 @@ class BrokerSealTest {
 
     @Test
     void aTailThatIsAskedForAgainAndAgainIsRepairedOnce() {
+        assertRepairedOnce(Duration.ofMillis(300));
+    }
+
+    @Test
+    @KnownBug(id = "hang-6", failsWith = "the copies sent")
+    void soIsItOntoASlowBroker() {
+        assertRepairedOnce(Duration.ofMillis(1200));
+    }
+
+    private void assertRepairedOnce(Duration step) {
         int blocks = 20;
         scene.wires.drop(between("W", "C"));
         IntStream.range(0, blocks).forEach(block -> writer.append(1, 1 << 20));
@@ -318,7 +330,7 @@ class BrokerSealTest {
                         && !message.answer()
                         && message.to().equals("C")
                         && copies.add(message.request())
-                ? Duration.ofMillis(300)
+                ? step
                 : Duration.ZERO);
 
         CompletableFuture<Long> tail = scene.loglet("S", SEGMENT).findTail();
@@ -327,6 +339,6 @@ class BrokerSealTest {
             var _ = scene.loglet("S", SEGMENT).findTail();
         }
         assertThat(tail).isCompletedWithValue(3L + blocks);
-        assertThat(copies).hasSizeLessThanOrEqualTo(blocks + 1);
+        assertThat(copies).as("the copies sent").hasSizeLessThanOrEqualTo(blocks + 1);
     }
 }
