@@ -1,7 +1,5 @@
 package dev.shardlog.broker;
 
-import dev.shardlog.testkit.KnownBug;
-
 import static dev.shardlog.broker.Scene.SEGMENT;
 import static dev.shardlog.broker.Scene.between;
 import static dev.shardlog.broker.Scene.sent;
@@ -14,6 +12,7 @@ import dev.shardlog.loglet.Registry.Liveness;
 import dev.shardlog.loglet.SegmentId;
 import dev.shardlog.runtime.Failure;
 import dev.shardlog.runtime.Request;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimDisk;
 import dev.shardlog.testkit.TestAppender;
 import dev.shardlog.testkit.Wires;
