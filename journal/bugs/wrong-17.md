@@ -14,4 +14,5 @@
 
 **Cost.** A scored term of a keyword or a boolean reads every changed document of its field. A field with long texts is one more Lucene field. Not measured.
 
-**Left.** Long texts that 0.3.0 indexed have no such column, so their dead share is still scaled, until they are indexed again. `FieldSizeTest` is expected to fail.
+**Left.** Long texts that 0.3.0 indexed have no such column. Scaling their share still moved scores with each merge, as a tester found, so they now count as their norms say.
+That is stable, but makes the average length up to a ninth short until they are indexed again. `FieldSizeTest` is expected to fail.

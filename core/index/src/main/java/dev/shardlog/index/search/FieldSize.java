@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many of a segment's live documents were built with a field, and their words there. Each count starts from the one before,
- * and reads only the documents that have died or come alive since. Any thread may call.
+ * and reads only the documents that have died or come alive since. A long text that release 0.3.0 indexed counts as long as its
+ * norm says, wherever it lies. Any thread may call.
  */
 final class FieldSize {
     /** Gives the words of rising documents. */
@@ -30,13 +31,9 @@ final class FieldSize {
 
     private final String field;
     private final int maxDoc;
-    private final long builtWords;
 
     /** By document, for a keyword with no column, which only its postings tell of. */
     private final int @Nullable [] termCounts;
-
-    /** Less than {@link #builtWords} if release 0.3.0 indexed long texts, whose lengths it only rounded. */
-    private final long knownWords;
 
     private volatile Count last;
 
@@ -44,14 +41,10 @@ final class FieldSize {
         Terms terms = Terms.getTerms(segment, field);
         this.field = field;
         this.maxDoc = segment.maxDoc();
-        this.builtWords = terms.getSumTotalTermFreq();
         this.termCounts = segment.getNormValues(field) == null && segment.getSortedSetDocValues(field) == null
                 ? countTerms(terms, maxDoc)
                 : null;
-        FixedBitSet all = new FixedBitSet(maxDoc);
-        all.set(0, maxDoc);
-        this.last = recount(lengthsIn(segment, field, termCounts), new Count(new FixedBitSet(maxDoc), 0, 0), all);
-        this.knownWords = last.words();
+        this.last = new Count(new FixedBitSet(maxDoc), 0, 0);
     }
 
     private static int[] countTerms(Terms terms, int maxDoc) throws IOException {
@@ -78,11 +71,7 @@ final class FieldSize {
             count = recount(lengthsIn(segment, field, termCounts), count, live);
             last = count;
         }
-        return new Statistics.Size(
-                count.documents(),
-                knownWords == builtWords
-                        ? count.words()
-                        : Math.round(builtWords * ((double) count.words() / knownWords)));
+        return new Statistics.Size(count.documents(), count.words());
     }
 
     private static Count recount(Lengths lengths, Count before, FixedBitSet live) throws IOException {

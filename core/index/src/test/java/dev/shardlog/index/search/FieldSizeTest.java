@@ -19,19 +19,25 @@ class FieldSizeTest {
     @Test
     @KnownBug(id = "wrong-17", failsWith = "the live words")
     void longTextsThatHaveOnlyTheirNormsAreCountedExactly() throws IOException {
+        assertThat(wordsOfLast(920, 1045)).as("the live words").isEqualTo(1045);
+    }
+
+    @Test
+    void theyCountTheSameBesideAnyOthers() throws IOException {
+        assertThat(wordsOfLast(920, 1045)).isEqualTo(wordsOfLast(1045));
+    }
+
+    /** Of a segment with texts of these lengths, in which only the last is live. */
+    private static long wordsOfLast(int... lengths) throws IOException {
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
-            for (int words : List.of(920, 1045)) {
+            for (int words : lengths) {
                 writer.addDocument(List.of(new TextField("shop/about", "oak ".repeat(words), Field.Store.NO)));
             }
             try (DirectoryReader index = DirectoryReader.open(writer)) {
                 LeafReader segment = index.leaves().getFirst().reader();
-                FixedBitSet live = new FixedBitSet(2);
-                live.set(1);
-                assertThat(new FieldSize(segment, "shop/about")
-                                .among(segment, live)
-                                .words())
-                        .as("the live words")
-                        .isEqualTo(1045);
+                FixedBitSet live = new FixedBitSet(lengths.length);
+                live.set(lengths.length - 1);
+                return new FieldSize(segment, "shop/about").among(segment, live).words();
             }
         }
     }
