@@ -8,6 +8,6 @@
 
 **Cost.** One more round trip before each 409. A request to an index, and the same one through its alias, now count as one under one key, in that order.
 
-**Left.** If the alias is swapped between the first attempt and the resend, the answer is 409, as it was in 0.2.0.
+**Open,** and not tried; `NameChangesTest.alsoAfterThatAliasHasMoved` shows it. If the alias is swapped between the first attempt and the resend, the answer is 409, as it was in 0.2.0.
 
 **Test.** `NameChangesTest.aKeyThatWasClaimedUnderTheIndexsNameIsResentThroughItsAlias`.

@@ -14,4 +14,4 @@ At first any write to the index counted, so `load` could add no column while the
 
 **Cost,** not measured. Both requests ask every shard for its tail. They get 503 while a shard has no writer, or while a shard's replicas are all 10 s behind and the log is long or has such writes. `load` of new fields then fails after 60 s.
 
-**Left.** Declaring a dynamic `long` as `long` does not wait, so an earlier fraction may still widen it. The write is kept.
+**Open,** and not tried; `NameChangesTest.aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction` shows it. Declaring a dynamic `long` as `long` does not wait, so an earlier fraction may still widen it. The write is kept.

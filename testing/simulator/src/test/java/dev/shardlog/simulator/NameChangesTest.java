@@ -1,5 +1,6 @@
 package dev.shardlog.simulator;
 
+import dev.shardlog.testkit.KnownBug;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -267,6 +268,28 @@ class NameChangesTest {
         assertThat(again.json()).isEqualTo(first.json());
         assertThat(keyed("POST /shop/_doc", "{\"other\":1}").status()).isEqualTo(409);
         assertThat(count("blue")).isOne();
+    }
+
+    @Test
+    @KnownBug(id = "wrong-15", failsWith = "idempotency_conflict_exception")
+    void alsoAfterThatAliasHasMoved() {
+        Http.Answer first = keyed("POST /blue/_doc", "{}");
+        assertThat(keyed("POST /shop/_doc", "{}").status()).isEqualTo(201);
+        http.await("PUT /green", "{\"aliases\":{\"shop\":{\"is_write_index\":true}}}");
+
+        assertThat(keyed("POST /shop/_doc", "{}").json()).isEqualTo(first.json());
+    }
+
+    @Test
+    @KnownBug(id = "wrong-21", failsWith = "the answer to the declaration")
+    void aDeclaredLongDoesNotOvertakeAnAcknowledgedFraction() {
+        http.await("PUT /blue/_doc/a", "{\"n\":1}");
+        cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
+        world.await(producer.append(List.of(Write.upsert("blue", "b", "{\"n\":1.5}"))));
+        CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
+        http.sendTo(GATEWAY, "PUT /blue/_mapping", "{\"properties\":{\"n\":{\"type\":\"long\"}}}", null, declared::complete);
+
+        assertThat(world.await(declared).status()).as("the answer to the declaration").isNotEqualTo(200);
     }
 
     private Http.Answer keyed(String route, String body) {
