@@ -1,6 +1,5 @@
 package dev.shardlog.simulator;
 
-import dev.shardlog.testkit.KnownBug;
 import static dev.shardlog.simulator.SimCluster.BROKERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import dev.shardlog.protocol.Append;
 import dev.shardlog.protocol.Entry;
 import dev.shardlog.protocol.Op;
 import dev.shardlog.protocol.Write;
+import dev.shardlog.testkit.KnownBug;
 import dev.shardlog.testkit.SimNode;
 import dev.shardlog.testkit.Wires;
 import dev.shardlog.testkit.World;
@@ -287,9 +287,16 @@ class NameChangesTest {
         cluster.names(Role.INDEXER).forEach(name -> cluster.node(name).pause());
         world.await(producer.append(List.of(Write.upsert("blue", "b", "{\"n\":1.5}"))));
         CompletableFuture<Http.Answer> declared = new CompletableFuture<>();
-        http.sendTo(GATEWAY, "PUT /blue/_mapping", "{\"properties\":{\"n\":{\"type\":\"long\"}}}", null, declared::complete);
+        http.sendTo(
+                GATEWAY,
+                "PUT /blue/_mapping",
+                "{\"properties\":{\"n\":{\"type\":\"long\"}}}",
+                null,
+                declared::complete);
 
-        assertThat(world.await(declared).status()).as("the answer to the declaration").isNotEqualTo(200);
+        assertThat(world.await(declared).status())
+                .as("the answer to the declaration")
+                .isNotEqualTo(200);
     }
 
     private Http.Answer keyed(String route, String body) {
