@@ -32,3 +32,6 @@ a partition whose snapshot was known to be damaged, before its indexer had taken
 
 **Left.** Damage counts from the commit of its mark. A holder that returns with an empty disk just before a `Relocate` or `Rearrange` commits is not noticed; that is the same as losing
 its disk just after. The random simulator does not change the retention.
+
+**The case of the damaged snapshot failed once in three runs after the fix:** the log was trimmed, and the partition was lost. It pauses the indexer 20 ms after its warning. Probably the mark had not left the indexer
+by then; that was not traced. An indexer that has no files should hold the log from its head before it downloads. That was not tried, and no test shows this part.
