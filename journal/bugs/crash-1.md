@@ -1,5 +1,7 @@
 # crash-1: updates that asked for `_source` stopped every replica
 
+**Open in part;** the end says which.
+
 **Found by** the tester of stress, a model: 5,000 updates of one document of 900 KB, in a bulk of 370 KB, and again at each restart.
 
 **Cause.** A round of applying ended only when the store was full, and kept a whole source for each outcome. An answer joined any number of them.

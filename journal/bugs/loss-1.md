@@ -1,5 +1,7 @@
 # loss-1: a late copy of a request undoes later ones
 
+**Open in part;** the end says which.
+
 **Found by** the testers of clients, of the operator's tools, of leads and of suspects, who were models.
 
 **How it showed.** A node was paused with a request in its socket. The client had its answer from another node and went on. The node woke and

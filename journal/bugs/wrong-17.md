@@ -1,5 +1,7 @@
 # wrong-17: writes to one index changed the scores of another
 
+**Open in part;** the end says which.
+
 **Found by** the tester of clients, a model. An index that was never updated gave seven scores for one search, and paging by score missed 250 of 300 hits.
 
 **Cause.** Indexes share segments, and statistics were estimated in a segment with dead documents. A merge's result is mostly dead while it is installed. Lengths over 40 words came from rounded norms.

@@ -1,5 +1,7 @@
 # wrong-21: a declared mapping overtook an acknowledged write
 
+**Open in part;** the end says which.
+
 **Found by** a tester of clients, a model. An `_append` to a new name got 200, `PUT /INDEX` then got 200 too, and its mapping rejected the write: in a fifth of tries, with no fault.
 
 **Cause.** That of [loss-9](loss-9.md). A write makes its index and fields only when it is applied, and a declaration looked only at the metadata.
