@@ -1,5 +1,7 @@
 # loss-3: cleanup deleted on stale grounds
 
+**Open in part;** the end says which.
+
 **Found by** the stress tester and the tester of suspects (models).
 
 **How it showed.** A coordinator that woke from a pause trimmed by a retention of 20 s, which had since become 7 days. A trim also took the log of
@@ -34,4 +36,4 @@ a partition whose snapshot was known to be damaged, before its indexer had taken
 its disk just after. The random simulator does not change the retention.
 
 **The case of the damaged snapshot failed once in three runs after the fix:** the log was trimmed, and the partition was lost. It pauses the indexer 20 ms after its warning. Probably the mark had not left the indexer
-by then; that was not traced. An indexer that has no files should hold the log from its head before it downloads. That was not tried, and no test shows this part.
+by then; that was not traced. An indexer that has no files should hold the log from its head before it downloads. That was not tried; `EmptiedIndexerTest` is expected to fail.
