@@ -207,6 +207,25 @@ class CheckedBucketTest {
     }
 
     @Test
+    void twoNodesThatStartAtOnceOnDifferentCopiesDoNotBothWrite() {
+        putData(start("first", right), 1);
+        stop("first");
+        wrong.objects().putAll(right.objects());
+        metadataIsDown = true;
+        Bucket one = start("one", right);
+        Bucket astray = start("astray", wrong);
+        assertThatThrownBy(() -> {
+                    putData(one, 2);
+                    putData(astray, 2);
+                })
+                .hasMessageContaining("on a copy of it");
+
+        stop("astray");
+        assertThat(problemsAfter(5, "one")).isEmpty();
+        putData(one, 2);
+    }
+
+    @Test
     void aNodeWhoseEndpointsLeadToTwoCopiesUsesNeither() {
         putData(start("one", right), 1);
         stop("one");

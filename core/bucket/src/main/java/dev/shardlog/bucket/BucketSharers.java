@@ -17,9 +17,12 @@ import java.util.function.Supplier;
 
 /** Asks the other nodes that use a bucket whether they see what this one puts. */
 final class BucketSharers {
-    /** Answered only by a node that has proved its own bucket. */
+    /** Answered by a node that has found the label in its own bucket. */
     @WireName("bucket.has-key")
-    record HasKey(String key) implements Request<Boolean> {}
+    record HasKey(String key) implements Request<Sighting> {}
+
+    /** Whether a node finds the key, and whether it has proved its own bucket. */
+    record Sighting(boolean found, boolean proved) {}
 
     private static final int ASKED = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -38,9 +41,10 @@ final class BucketSharers {
     }
 
     /**
-     * The first answer decides.
+     * The first answer of a node with a proved bucket decides. If there is none, the others are starting too, and a starting node
+     * needs all that answer to agree with it.
      *
-     * @param starting whether this node has yet to use the bucket, so that a refusal stands until some node answers again
+     * @param starting whether this node has yet to use the bucket, so that a refusal by a proved node stands until one answers again
      */
     CompletableFuture<Done> requireSameBucket(boolean starting) {
         boolean ifUnknown = starting && differs;
@@ -49,9 +53,10 @@ final class BucketSharers {
             return Done.now();
         }
         Collections.shuffle(asked, loop.random());
-        return fresh.isMissedBy(key -> ask(asked.stream().limit(ASKED).toList(), key), ifUnknown)
+        List<Sighting> answers = new ArrayList<>();
+        return fresh.isMissedBy(key -> ask(asked.stream().limit(ASKED).toList(), key, starting, answers), ifUnknown)
                 .thenApply(missed -> {
-                    differs = missed;
+                    differs = missed && (ifUnknown || answers.stream().anyMatch(Sighting::proved));
                     if (missed) {
                         throw Failure.conflict("another node that uses the bucket does not see what this one puts,"
                                 + " so one of them is on a copy of it");
@@ -60,14 +65,21 @@ final class BucketSharers {
                 });
     }
 
-    private CompletableFuture<Boolean> ask(List<Address> nodes, String key) {
-        CompletableFuture<Boolean> first = new CompletableFuture<>();
+    private CompletableFuture<Boolean> ask(List<Address> nodes, String key, boolean starting, List<Sighting> answers) { CompletableFuture<Boolean> first = new CompletableFuture<>();
         loop.after(
                 Futures.all(nodes.stream()
                         .map(node ->
-                                network.call(node, new HasKey(key), PATIENCE).thenApply(first::complete))
+                                network.call(node, new HasKey(key), PATIENCE).thenAccept(seen -> {
+ answers.add(seen);
+ if (seen.proved()) { first.complete(seen.found()); }
+ }))
                         .toList()),
-                () -> first.completeExceptionally(Failure.unknown("no other node has answered")));
+                () -> {
+                    if (starting && !answers.stream().allMatch(Sighting::found)) {
+                        first.complete(false);
+                    }
+                    first.completeExceptionally(Failure.unknown("no other node has answered"));
+                });
         return first;
     }
 }

@@ -91,8 +91,8 @@ public final class CheckedBucket implements Bucket {
         this.trial = new BucketTrial(loop, store, presence.name());
         network.serve(
                 BucketSharers.HasKey.class,
-                asked -> standing == Standing.PROVED
-                        ? get(asked.key()).thenApply(Optional::isPresent)
+                asked -> endpoints.isAnyUsed()
+                        ? store.get(asked.key()).thenApply(found -> new BucketSharers.Sighting(found.isPresent(), standing == Standing.PROVED))
                         : failedFuture(unusable(fault)));
         this.listedAtNs = loop.nowNs();
         this.look = verifyLabel();

@@ -139,8 +139,10 @@ final class AntiEntropy {
                     .thenApply(page -> page.same()
                             ? new Page(page.standing(), page.floor(), shared, page.hollow(), false, true)
                             : page)
-                    .exceptionallyCompose(error ->
-                            failedFuture(Failure.retryable("waiting for the object store at " + peers.address(node))));
+                    .exceptionallyCompose(error -> failedFuture(
+                            StorePeers.isMislisted(Failure.of(error))
+                                    ? Failure.of(error)
+                                    : Failure.retryable("waiting for the object store at " + peers.address(node))));
         }
 
         private CompletableFuture<Done> compare(List<Page> pages) {
@@ -265,18 +267,13 @@ final class AntiEntropy {
         }
 
         /**
-         * A file that no known entry explains is an unacknowledged put, unless there is a second such file or an empty disk.
+         * A file that no known entry explains is an unacknowledged put, unless a second node has restarted, whose disk may be old.
          * Where a horizon has been lost it may as well be of a deleted object, and is taken for that.
          */
         private boolean mayHideAnObject(List<Standing> standings) {
             return standings.stream().allMatch(each -> each.blank() || each.horizon() > 0)
-                    && standings.stream()
-                            .flatMap(standing -> standing.unidentified().stream())
-                            .anyMatch(version -> standings.stream()
-                                            .filter(each -> each.blank()
-                                                    || each.unidentified().contains(version))
-                                            .count()
-                                    >= peers.quorum());
+                    && standings.stream().anyMatch(each -> !each.unidentified().isEmpty())
+                    && standings.stream().filter(each -> !each.caughtUp()).count() >= peers.quorum();
         }
 
         CompletableFuture<Done> finish() {

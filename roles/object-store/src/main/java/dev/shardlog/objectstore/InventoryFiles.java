@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import dev.shardlog.bucket.Holders;
 import dev.shardlog.runtime.Bytes;
 import dev.shardlog.runtime.Disk;
 import dev.shardlog.runtime.Failure;
@@ -19,18 +20,21 @@ import org.jspecify.annotations.Nullable;
  * The files of the {@link Inventory}. Its methods block.
  *
  * <pre>
- * root:  | CRC32C 4 | "SLRT" | version 4 | horizon 8 | coverage 1 | count 4 | references | lines |
+ * root:  | CRC32C 4 | "SLRT" | version 4 | horizon 8 | coverage 1 | node 4 | nodes 4 | count 4 | references | lines |
  * sheet: | CRC32C 4 | "SLIN" | version 4 | lines |
  *
  * reference: | length 2 | sheet's name | sheet's CRC32C 4 | length 2 | a bit for each line that no longer counts |
- * line:      | length 2 | file name, or nothing | length 2 | key | version 8 | size 4 | checksum 4 | modified 8 |
+ * line:      | length 2 | file name, or nothing | length 2 | key | version 8 | size 4 | checksum 4 | CRC-32 4 | modified 8 |
  * </pre>
+ *
+ * Version 1 lacks the node, the nodes and the CRC-32.
  */
 final class InventoryFiles {
     static final String ROOT = "store";
     private static final int ROOT_MAGIC = 0x534C5254;
     private static final int SHEET_MAGIC = 0x534C494E;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+    private static final int VERSION_AT = 8;
     private static final int PREFIX_BYTES = 12;
 
     /** How far an inventory can be relied on. A pass that compares the node with all others makes it complete. */
@@ -58,7 +62,22 @@ final class InventoryFiles {
 
     record Reference(String sheet, int checksum, BitSet gone) {}
 
-    record Root(long horizon, Coverage coverage, List<Reference> sheets, List<Line> lines) {}
+    /** A node's number in the list of the store's processes, and that list's length. Together they say which keys it holds. */
+    record Place(int node, int nodes) {
+        /** That of a disk which has never caught up. */
+        static final Place NONE = new Place(0, 0);
+
+        boolean holdsTheSameKeysAs(Place other) {
+            return nodes == other.nodes && (nodes <= Holders.COPIES || node == other.node);
+        }
+
+        @Override
+        public String toString() {
+            return "process " + (node + 1) + " of " + nodes;
+        }
+    }
+
+    record Root(long horizon, Coverage coverage, Place place, List<Reference> sheets, List<Line> lines) {}
 
     /** What a sound file holds, with the checksum that tells it from any other. */
     record Found<T>(T contents, int checksum) {}
@@ -72,22 +91,23 @@ final class InventoryFiles {
             ObjectFile old = ObjectFile.open(disk, ROOT);
             return old == null || !old.header().entries().isEmpty()
                     ? null
-                    : new Found<>(new Root(old.header().horizon(), Coverage.PARTIAL, List.of(), List.of()), 0);
+                    : new Found<>(new Root(old.header().horizon(), Coverage.PARTIAL, Place.NONE, List.of(), List.of()), 0);
         }
         DataInputStream in = afterPrefix(bytes);
         long horizon = in.readLong();
         Coverage coverage = Coverage.of(in.readByte());
+ Place place = isVersion1(bytes) ? Place.NONE : new Place(in.readInt(), in.readInt());
         List<Reference> sheets = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             sheets.add(new Reference(readText(in), in.readInt(), BitSet.valueOf(readField(in))));
         }
-        return new Found<>(new Root(horizon, coverage, sheets, readLines(in)), Bytes.getInt(bytes, 0));
+        return new Found<>(new Root(horizon, coverage, place, sheets, readLines(in, isVersion1(bytes))), Bytes.getInt(bytes, 0));
     }
 
     /** Null if it is damaged. */
     static @Nullable Found<List<Line>> readSheet(Disk disk, String name) throws IOException {
         byte[] bytes = read(disk, name, SHEET_MAGIC);
-        return bytes == null ? null : new Found<>(readLines(afterPrefix(bytes)), Bytes.getInt(bytes, 0));
+        return bytes == null ? null : new Found<>(readLines(afterPrefix(bytes), isVersion1(bytes)), Bytes.getInt(bytes, 0));
     }
 
     /** Whether a root or a sheet is still the one that was written with this checksum. */
@@ -100,7 +120,7 @@ final class InventoryFiles {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = withPrefix(bytes, ROOT_MAGIC);
         out.writeLong(root.horizon());
-        out.writeByte(root.coverage().code);
+        out.writeByte(root.coverage().code); out.writeInt(root.place().node()); out.writeInt(root.place().nodes());
         out.writeInt(root.sheets().size());
         for (Reference reference : root.sheets()) {
             writeText(out, reference.sheet());
@@ -139,8 +159,14 @@ final class InventoryFiles {
         if (bytes.length < PREFIX_BYTES || Bytes.getInt(bytes, 4) != magic || !Bytes.isIntact(bytes)) {
             return null;
         }
-        ObjectFile.checkFormat(name, Bytes.getInt(bytes, 8), VERSION);
+        if (!isVersion1(bytes)) {
+            ObjectFile.checkFormat(name, Bytes.getInt(bytes, VERSION_AT), VERSION);
+        }
         return bytes;
+    }
+
+    private static boolean isVersion1(byte[] bytes) {
+        return Bytes.getInt(bytes, VERSION_AT) == 1;
     }
 
     private static DataInputStream afterPrefix(byte[] bytes) {
@@ -155,12 +181,12 @@ final class InventoryFiles {
         return out;
     }
 
-    private static List<Line> readLines(DataInputStream in) throws IOException {
+    private static List<Line> readLines(DataInputStream in, boolean isVersion1) throws IOException {
         List<Line> lines = new ArrayList<>();
         while (in.available() > 0) {
             lines.add(new Line(
                     readText(in),
-                    new KeyVersion(readText(in), in.readLong(), in.readInt(), in.readInt(), in.readLong())));
+                    new KeyVersion(readText(in), in.readLong(), in.readInt(), in.readInt(), isVersion1 ? 0 : in.readInt(), in.readLong())));
         }
         return lines;
     }
@@ -172,7 +198,7 @@ final class InventoryFiles {
             writeText(out, entry.key());
             out.writeLong(entry.version());
             out.writeInt(entry.size());
-            out.writeInt(entry.checksum());
+            out.writeInt(entry.checksum()); out.writeInt(entry.crc32());
             out.writeLong(entry.modifiedMillis());
         }
     }

@@ -1,5 +1,6 @@
 package dev.shardlog.objectstore;
 
+import java.util.zip.CRC32;
 import dev.shardlog.runtime.Utf8Order;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param size in bytes; -1 for a tombstone
  * @param checksum the CRC32C of the whole object
+ * @param crc32 its CRC-32, which tells puts apart whose CRC32C is equal, as that of all files that end in their own is.
+ *     It is 0 in the entries of release 0.3.0 and before
  */
-record KeyVersion(String key, long version, int size, int checksum, long modifiedMillis) {
+record KeyVersion(String key, long version, int size, int checksum, int crc32, long modifiedMillis) {
     /** Concurrent requests can draw one version. Any order among them will do, if all nodes agree on it. */
     private static final Comparator<KeyVersion> AGE = Comparator.comparingLong(KeyVersion::version)
             .thenComparingInt(KeyVersion::size)
-            .thenComparingInt(KeyVersion::checksum)
+            .thenComparingInt(KeyVersion::checksum).thenComparingInt(KeyVersion::crc32)
             .thenComparingLong(KeyVersion::modifiedMillis);
 
     static final Comparator<String> KEY_ORDER = Utf8Order::compare;
@@ -37,7 +40,13 @@ record KeyVersion(String key, long version, int size, int checksum, long modifie
 
     /** Whether another entry of this key seems to have the same contents, as when a put was sent twice. */
     boolean resembles(KeyVersion other) {
-        return size == other.size && checksum == other.checksum;
+        return size == other.size && checksum == other.checksum && (crc32 == other.crc32 || crc32 == 0 || other.crc32 == 0);
+    }
+
+    static int crc32(byte[] contents) {
+        CRC32 crc = new CRC32();
+        crc.update(contents);
+        return (int) crc.getValue();
     }
 
     boolean bulk() {
@@ -45,7 +54,7 @@ record KeyVersion(String key, long version, int size, int checksum, long modifie
     }
 
     static KeyVersion tombstone(String key, long version) {
-        return new KeyVersion(key, version, -1, 0, 0);
+        return new KeyVersion(key, version, -1, 0, 0, 0);
     }
 
     boolean live() {

@@ -64,7 +64,7 @@ final class LocalObjects {
     private long damageFound;
 
     /** Reads the inventory, and the header of every file that it does not list, so it blocks. */
-    LocalObjects(Loop loop, Disk disk, StoreTuning tuning) throws IOException {
+    LocalObjects(Loop loop, Disk disk, InventoryFiles.Place place, StoreTuning tuning) throws IOException {
         this.loop = loop;
         this.disk = disk;
         this.writers = new WorkerPool(loop, "store-write", LANES);
@@ -72,7 +72,7 @@ final class LocalObjects {
         this.readers = new WorkerPool(loop, "store-read", LANES);
         this.space = new DiskSpace(loop, disk, tuning.reserveBytes());
         this.janitor = new FileCleaner(loop, disk, space, this::readmit);
-        this.inventory = new Inventory(loop, disk, janitor, PAGES_PER_SHEET * tuning.pageEntries());
+        this.inventory = new Inventory(loop, disk, janitor, place, PAGES_PER_SHEET * tuning.pageEntries());
         loadAll();
         disk.syncFolder(); // The last run may have died between a rename and its sync.
     }

@@ -18,12 +18,13 @@ final class StoreMessages {
      * How a node stands.
      *
      * @param node its number. Every vote needs its token, so a vote counts only for this node
+     * @param nodes how many its list has. Nodes that differ in this would put a key in different places
      * @param blank whether its disk has neither been created nor caught up
      * @param clock the highest version that it has heard of
      * @param unidentified the versions of its damaged files that may hold an object of which it knows nothing
      */
     record Standing(
-            int node, long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
+            int node, int nodes, long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
     @WireName("store.write")

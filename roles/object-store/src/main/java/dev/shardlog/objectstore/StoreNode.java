@@ -17,7 +17,7 @@ final class StoreNode {
     StoreNode(Loop loop, Network network, Network bulk, Disk disk, List<Address> nodes, int self, StoreTuning tuning)
             throws IOException {
         StorePeers peers = new StorePeers(loop, network, bulk, nodes, self);
-        local = new LocalObjects(loop, disk, tuning);
+        local = new LocalObjects(loop, disk, new InventoryFiles.Place(self, nodes.size()), tuning);
         StoreReplica replica = new StoreReplica(loop, peers, local);
         quorums = new Quorums(loop, peers, key -> local.get(key) != null);
         antiEntropy = new AntiEntropy(loop, peers, local, replica, tuning);

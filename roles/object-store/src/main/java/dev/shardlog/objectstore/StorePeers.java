@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 /** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
 final class StorePeers {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+ private static final String MISLISTED = "mislisted";
 
     private final Loop loop;
     private final Network network;
@@ -111,7 +112,16 @@ final class StorePeers {
         if (proof instanceof Standing standing && standing.node() != node) {
             throw Failure.unknown("another object store answers at " + address(node));
         }
+        if (proof instanceof Standing standing && standing.nodes() != count()) {
+            throw Failure.unknown("the object store at " + address(node) + " lists " + standing.nodes()
+                    + " processes, and this one " + count()).as(MISLISTED);
+        }
         return answer;
+    }
+
+    /** Whether a peer's answer was refused because its list of processes is another. */
+    static boolean isMislisted(Failure failure) {
+        return failure.label().equals(MISLISTED);
     }
 
     private static boolean isBulk(Request<?> request) {

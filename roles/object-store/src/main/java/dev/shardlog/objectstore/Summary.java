@@ -23,7 +23,7 @@ record Summary(int node, @Nullable String through, long digest) {
                     digest = mix(digest, word);
                 }
             }
-            digest = mix(mix(digest, word), entry.version());
+            digest = mix(mix(mix(digest, word), entry.version()), entry.crc32());
             digest = mix(mix(mix(digest, entry.size()), entry.checksum()), entry.modifiedMillis());
         }
         return digest;

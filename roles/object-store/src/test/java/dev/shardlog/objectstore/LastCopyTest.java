@@ -36,7 +36,7 @@ class LastCopyTest {
         LocalObjects local = store.nodes[node].local();
         int checksum = Bytes.crc32c(contents, 0, contents.length);
         KeyVersion entry =
-                new KeyVersion("a", store.nodes[0].local().get("a").version() + 5, contents.length, checksum, 0);
+                new KeyVersion("a", store.nodes[0].local().get("a").version() + 5, contents.length, checksum, KeyVersion.crc32(contents), 0);
         world.await(local.add(List.of(entry), contents, false));
     }
 
@@ -77,12 +77,50 @@ class LastCopyTest {
     }
 
     @Test
-    void aDamagedHeaderOfAnUnacknowledgedPutStopsNothing() {
+    void norIsItAbsentBesideAnOldDisk() {
+        world.await(store.put(0, "old", 100));
+        store.settle();
+        SimDisk old = store.disk(1).copy();
+        store.hosts[2].kill();
+        world.await(store.put(0, "a", 1000));
+        String damaged = fileOf(0, "a");
+        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.restart(1, old);
+        store.powerCycle();
+
+        assertThatThrownBy(() -> world.await(store.get(2, "a"))).isInstanceOf(Failure.class);
+        assertThat(store.nodes[0].waitingFor()).contains(damaged);
+
+        store.disk(0).flipBit(damaged, IN_HEADER);
+        store.powerCycle();
+        assertThat(world.await(store.get(2, "a"))).contains(1000);
+    }
+
+    @Test
+    void aDamagedHeaderOfAnUnacknowledgedPutStopsNothingWhileTheOtherNodesRun() {
         world.await(store.put(0, "a", 100));
         store.settle();
         putOnOneNode(0, BucketContract.bytes(200));
         store.disk(0).flipBit(fileOf(0, "a"), IN_HEADER);
+        store.restart(0, store.disk(0));
+        store.settle();
+        assertThat(world.await(store.get(0, "a"))).contains(100);
+    }
+
+    /** The disks are the same as if the put had been acknowledged, and its second disk had come back old. */
+    @Test
+    void afterAPowerLossItStopsTheStoreUntilItIsDeleted() {
+        world.await(store.put(0, "a", 100));
+        store.settle();
+        putOnOneNode(0, BucketContract.bytes(200));
+        String damaged = fileOf(0, "a");
+        store.disk(0).flipBit(damaged, IN_HEADER);
         store.powerCycle();
+        assertThat(store.nodes[0].waitingFor()).contains(damaged, "delete them");
+
+        store.disk(0).loseFile(damaged);
+        store.restart(0, store.disk(0));
+        store.settle();
         assertThat(world.await(store.get(0, "a"))).contains(100);
     }
 
@@ -189,5 +227,20 @@ class LastCopyTest {
         world.runFor(Duration.ofMillis(50));
         last.lift();
         assertThat(Arrays.mismatch(world.await(read), later)).isEqualTo(-1);
+    }
+
+    @Test
+    void norDoesItWhenNothingIsLeftOfTheLaterOne() {
+        byte[] earlier = withFixedChecksum(1);
+        int checksum = Bytes.crc32c(earlier, 0, earlier.length);
+        world.await(store.nodes[0].quorums().put("a", earlier, checksum));
+        store.settle();
+        store.disk(2).setCapacity(store.disk(2).usedBytes());
+        world.await(store.nodes[0].quorums().put("a", withFixedChecksum(2), checksum));
+        store.disk(0).loseFile(fileOf(0, "a"));
+        store.disk(1).loseFile(fileOf(1, "a"));
+
+        assertThatThrownBy(() -> world.await(store.nodes[0].quorums().get("a", size -> new Quorums.Range(0, size))))
+                .hasMessageContaining("no node has a sound copy");
     }
 }

@@ -25,7 +25,7 @@ final class ManyObjects {
             String name = "%016x-%016x.object".formatted(number, number * 0x9E3779B97F4A7C15L);
             try {
                 ObjectFile.write(
-                        disk, name, List.of(new KeyVersion(key, number, 1, Bytes.crc32c(body, 0, 1), 0)), body);
+                        disk, name, List.of(new KeyVersion(key, number, 1, Bytes.crc32c(body, 0, 1), 0, 0)), body);
                 for (int other = 2; other < args.length; other++) {
                     Files.createLink(Path.of(args[other], name), first.resolve(name));
                 }

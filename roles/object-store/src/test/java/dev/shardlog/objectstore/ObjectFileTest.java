@@ -18,7 +18,7 @@ class ObjectFileTest {
             756e6b436865636b73756d73813a658e44b367686f72697a6f6e03ff68656c6c6f
             """.replace("\n", ""));
 
-    private static final KeyVersion ENTRY = new KeyVersion("c/log/1", 7, 5, 0x9a71bb4c, 1_800_000_000_000L);
+    private static final KeyVersion ENTRY = new KeyVersion("c/log/1", 7, 5, 0x9a71bb4c, 0, 1_800_000_000_000L);
 
     private final SimDisk disk = new SimDisk(new Random(1));
 

@@ -88,12 +88,12 @@ class RestartTest {
     @Test
     void aDigestDependsOnEveryPartOfEveryEntry() {
         List<KeyVersion> entries = List.of(
-                new KeyVersion("Aa", 1, 1, 1, 1),
-                new KeyVersion("BB", 1, 1, 1, 1),
-                new KeyVersion("Aa", 2, 1, 1, 1),
-                new KeyVersion("Aa", 1, 2, 1, 1),
-                new KeyVersion("Aa", 1, 1, 2, 1),
-                new KeyVersion("Aa", 1, 1, 1, 2));
+                new KeyVersion("Aa", 1, 1, 1, 1, 1),
+                new KeyVersion("BB", 1, 1, 1, 1, 1),
+                new KeyVersion("Aa", 2, 1, 1, 1, 1),
+                new KeyVersion("Aa", 1, 2, 1, 1, 1),
+                new KeyVersion("Aa", 1, 1, 2, 1, 1),
+                new KeyVersion("Aa", 1, 1, 1, 2, 1), new KeyVersion("Aa", 1, 1, 1, 1, 2));
         assertThat(entries.stream().map(entry -> Summary.digest(List.of(entry))))
                 .doesNotHaveDuplicates()
                 .doesNotContain(Summary.digest(List.of()));

@@ -53,11 +53,16 @@ final class SimStore {
     }
 
     void restart(int node, SimDisk disk) {
+        restart(node, disk, hosts.length);
+    }
+
+    /** Starts a node that is told of so many processes. */
+    void restart(int node, SimDisk disk, int listed) {
         if (hosts[node] != null) {
             hosts[node].kill();
         }
         disk.losePowerAfter(-1);
-        List<Address> all = IntStream.range(0, hosts.length)
+        List<Address> all = IntStream.range(0, listed)
                 .mapToObj(each -> World.addressOf(name(each)))
                 .toList();
         hosts[node] = world.start(name(node), disk);

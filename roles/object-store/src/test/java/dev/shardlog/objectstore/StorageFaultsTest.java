@@ -264,7 +264,7 @@ class StorageFaultsTest {
     void aDamagedSecondPutOfTheSameContentsDoesNotCostTheFirst() {
         putAndSettle("a");
         KeyVersion first = store.nodes[0].local().get("a");
-        KeyVersion second = new KeyVersion("a", first.version() + 1, SIZE, first.checksum(), 0);
+        KeyVersion second = new KeyVersion("a", first.version() + 1, SIZE, first.checksum(), first.crc32(), 0);
         damageLonePut(
                 0,
                 () -> store.hosts[0].detach(
