@@ -65,14 +65,17 @@ final class BucketSharers {
                 });
     }
 
-    private CompletableFuture<Boolean> ask(List<Address> nodes, String key, boolean starting, List<Sighting> answers) { CompletableFuture<Boolean> first = new CompletableFuture<>();
+    private CompletableFuture<Boolean> ask(List<Address> nodes, String key, boolean starting, List<Sighting> answers) {
+        CompletableFuture<Boolean> first = new CompletableFuture<>();
         loop.after(
                 Futures.all(nodes.stream()
-                        .map(node ->
-                                network.call(node, new HasKey(key), PATIENCE).thenAccept(seen -> {
- answers.add(seen);
- if (seen.proved()) { first.complete(seen.found()); }
- }))
+                        .map(node -> network.call(node, new HasKey(key), PATIENCE)
+                                .thenAccept(seen -> {
+                                    answers.add(seen);
+                                    if (seen.proved()) {
+                                        first.complete(seen.found());
+                                    }
+                                }))
                         .toList()),
                 () -> {
                     if (starting && !answers.stream().allMatch(Sighting::found)) {

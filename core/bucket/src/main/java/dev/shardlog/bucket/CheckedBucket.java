@@ -92,7 +92,9 @@ public final class CheckedBucket implements Bucket {
         network.serve(
                 BucketSharers.HasKey.class,
                 asked -> endpoints.isAnyUsed()
-                        ? store.get(asked.key()).thenApply(found -> new BucketSharers.Sighting(found.isPresent(), standing == Standing.PROVED))
+                        ? store.get(asked.key())
+                                .thenApply(found ->
+                                        new BucketSharers.Sighting(found.isPresent(), standing == Standing.PROVED))
                         : failedFuture(unusable(fault)));
         this.listedAtNs = loop.nowNs();
         this.look = verifyLabel();

@@ -1,11 +1,11 @@
 package dev.shardlog.objectstore;
 
-import dev.shardlog.objectstore.InventoryFiles.Place;
 import static dev.shardlog.objectstore.InventoryFiles.ROOT;
 
 import dev.shardlog.objectstore.InventoryFiles.Coverage;
 import dev.shardlog.objectstore.InventoryFiles.Found;
 import dev.shardlog.objectstore.InventoryFiles.Line;
+import dev.shardlog.objectstore.InventoryFiles.Place;
 import dev.shardlog.objectstore.InventoryFiles.Reference;
 import dev.shardlog.objectstore.InventoryFiles.Root;
 import dev.shardlog.runtime.Disk;
@@ -85,7 +85,7 @@ final class Inventory {
     private final Disk disk;
     private final FileCleaner janitor;
     private final Place place;
- private final int linesPerSheet;
+    private final int linesPerSheet;
     private final List<Sheet> sheets = new ArrayList<>();
     private final SequencedSet<Item> loose = new LinkedHashSet<>();
     private final List<String> obsolete = new ArrayList<>();
@@ -105,7 +105,8 @@ final class Inventory {
     Inventory(Loop loop, Disk disk, FileCleaner janitor, Place place, int linesPerSheet) {
         this.loop = loop;
         this.disk = disk;
-        this.janitor = janitor; this.place = place;
+        this.janitor = janitor;
+        this.place = place;
         this.linesPerSheet = linesPerSheet;
         loop.schedule(CHECK_EVERY, this::checkNext);
         loop.schedule(RECORD_EVERY, this::keepUp);
@@ -113,7 +114,8 @@ final class Inventory {
 
     /** Writes the root of a disk that has no objects. It blocks. */
     static void start(Disk disk, Coverage coverage) throws IOException {
-        InventoryFiles.replace(disk, ROOT, InventoryFiles.encode(new Root(0, coverage, Place.NONE, List.of(), List.of())));
+        InventoryFiles.replace(
+                disk, ROOT, InventoryFiles.encode(new Root(0, coverage, Place.NONE, List.of(), List.of())));
     }
 
     /** In place of {@link #load}: marks an empty disk, before it takes any object. It blocks. */
@@ -140,10 +142,12 @@ final class Inventory {
             Root root = found.contents();
             agreed = root.place();
             if (!agreed.equals(Place.NONE) && !agreed.holdsTheSameKeysAs(place)) {
-                throw Failure.invalid("this disk is that of " + agreed + " of the object store, but 'object_stores' makes it "
-                        + place + "; that list is fixed for life");
+                throw Failure.invalid(
+                        "this disk is that of " + agreed + " of the object store, but 'object_stores' makes it " + place
+                                + "; that list is fixed for life");
             }
-            rootChecksum = found.checksum(); horizon = root.horizon();
+            rootChecksum = found.checksum();
+            horizon = root.horizon();
             coverage = root.coverage();
             for (Reference reference : root.sheets()) {
                 loadSheet(reference, sheetNames.remove(reference.sheet()), listed);
@@ -206,7 +210,9 @@ final class Inventory {
     }
 
     /** Durably records the objects, and that they are all there are up to this horizon. */
-    CompletableFuture<Done> complete(long to) { changed |= !agreed.equals(place); agreed = place;
+    CompletableFuture<Done> complete(long to) {
+        changed |= !agreed.equals(place);
+        agreed = place;
         return inTurn(() -> !changed && to <= horizon && coverage == Coverage.COMPLETE
                 ? Done.now()
                 : record(Math.max(horizon, to), Coverage.COMPLETE));
@@ -239,14 +245,16 @@ final class Inventory {
         List<BitSet> gone =
                 named.stream().map(sheet -> (BitSet) sheet.gone.clone()).toList();
         List<Line> lines = loose.stream().map(item -> item.line).toList();
-        List<String> needless = List.copyOf(obsolete); Place recorded = agreed;
+        List<String> needless = List.copyOf(obsolete);
+        Place recorded = agreed;
         return janitor.run(() -> {
                     List<Reference> references = new ArrayList<>();
                     for (Sheet sheet : named) {
                         references.add(new Reference(sheet.name, ensureWritten(sheet), gone.get(references.size())));
                     }
                     rootChecksum = janitor.replace(
-                            ROOT, InventoryFiles.encode(new Root(newHorizon, newCoverage, recorded, references, lines)));
+                            ROOT,
+                            InventoryFiles.encode(new Root(newHorizon, newCoverage, recorded, references, lines)));
                     return janitor.delete(needless);
                 })
                 .whenComplete((done, full) -> {

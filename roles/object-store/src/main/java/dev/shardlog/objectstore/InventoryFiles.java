@@ -91,23 +91,27 @@ final class InventoryFiles {
             ObjectFile old = ObjectFile.open(disk, ROOT);
             return old == null || !old.header().entries().isEmpty()
                     ? null
-                    : new Found<>(new Root(old.header().horizon(), Coverage.PARTIAL, Place.NONE, List.of(), List.of()), 0);
+                    : new Found<>(
+                            new Root(old.header().horizon(), Coverage.PARTIAL, Place.NONE, List.of(), List.of()), 0);
         }
         DataInputStream in = afterPrefix(bytes);
         long horizon = in.readLong();
         Coverage coverage = Coverage.of(in.readByte());
- Place place = isVersion1(bytes) ? Place.NONE : new Place(in.readInt(), in.readInt());
+        Place place = isVersion1(bytes) ? Place.NONE : new Place(in.readInt(), in.readInt());
         List<Reference> sheets = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             sheets.add(new Reference(readText(in), in.readInt(), BitSet.valueOf(readField(in))));
         }
-        return new Found<>(new Root(horizon, coverage, place, sheets, readLines(in, isVersion1(bytes))), Bytes.getInt(bytes, 0));
+        return new Found<>(
+                new Root(horizon, coverage, place, sheets, readLines(in, isVersion1(bytes))), Bytes.getInt(bytes, 0));
     }
 
     /** Null if it is damaged. */
     static @Nullable Found<List<Line>> readSheet(Disk disk, String name) throws IOException {
         byte[] bytes = read(disk, name, SHEET_MAGIC);
-        return bytes == null ? null : new Found<>(readLines(afterPrefix(bytes), isVersion1(bytes)), Bytes.getInt(bytes, 0));
+        return bytes == null
+                ? null
+                : new Found<>(readLines(afterPrefix(bytes), isVersion1(bytes)), Bytes.getInt(bytes, 0));
     }
 
     /** Whether a root or a sheet is still the one that was written with this checksum. */
@@ -120,7 +124,9 @@ final class InventoryFiles {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream out = withPrefix(bytes, ROOT_MAGIC);
         out.writeLong(root.horizon());
-        out.writeByte(root.coverage().code); out.writeInt(root.place().node()); out.writeInt(root.place().nodes());
+        out.writeByte(root.coverage().code);
+        out.writeInt(root.place().node());
+        out.writeInt(root.place().nodes());
         out.writeInt(root.sheets().size());
         for (Reference reference : root.sheets()) {
             writeText(out, reference.sheet());
@@ -186,7 +192,13 @@ final class InventoryFiles {
         while (in.available() > 0) {
             lines.add(new Line(
                     readText(in),
-                    new KeyVersion(readText(in), in.readLong(), in.readInt(), in.readInt(), isVersion1 ? 0 : in.readInt(), in.readLong())));
+                    new KeyVersion(
+                            readText(in),
+                            in.readLong(),
+                            in.readInt(),
+                            in.readInt(),
+                            isVersion1 ? 0 : in.readInt(),
+                            in.readLong())));
         }
         return lines;
     }
@@ -198,7 +210,8 @@ final class InventoryFiles {
             writeText(out, entry.key());
             out.writeLong(entry.version());
             out.writeInt(entry.size());
-            out.writeInt(entry.checksum()); out.writeInt(entry.crc32());
+            out.writeInt(entry.checksum());
+            out.writeInt(entry.crc32());
             out.writeLong(entry.modifiedMillis());
         }
     }

@@ -1,8 +1,8 @@
 package dev.shardlog.objectstore;
 
-import java.util.zip.CRC32;
 import dev.shardlog.runtime.Utf8Order;
 import java.util.Comparator;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,8 @@ record KeyVersion(String key, long version, int size, int checksum, int crc32, l
     /** Concurrent requests can draw one version. Any order among them will do, if all nodes agree on it. */
     private static final Comparator<KeyVersion> AGE = Comparator.comparingLong(KeyVersion::version)
             .thenComparingInt(KeyVersion::size)
-            .thenComparingInt(KeyVersion::checksum).thenComparingInt(KeyVersion::crc32)
+            .thenComparingInt(KeyVersion::checksum)
+            .thenComparingInt(KeyVersion::crc32)
             .thenComparingLong(KeyVersion::modifiedMillis);
 
     static final Comparator<String> KEY_ORDER = Utf8Order::compare;
@@ -40,7 +41,9 @@ record KeyVersion(String key, long version, int size, int checksum, int crc32, l
 
     /** Whether another entry of this key seems to have the same contents, as when a put was sent twice. */
     boolean resembles(KeyVersion other) {
-        return size == other.size && checksum == other.checksum && (crc32 == other.crc32 || crc32 == 0 || other.crc32 == 0);
+        return size == other.size
+                && checksum == other.checksum
+                && (crc32 == other.crc32 || crc32 == 0 || other.crc32 == 0);
     }
 
     static int crc32(byte[] contents) {

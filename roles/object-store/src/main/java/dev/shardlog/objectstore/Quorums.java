@@ -129,7 +129,8 @@ final class Quorums {
 
     private CompletableFuture<KeyVersion> writeNow(String key, byte[] contents, int checksum) {
         return drawVersion(List.of(key)).thenCompose(version -> {
-            KeyVersion entry = new KeyVersion(key, version, contents.length, checksum, KeyVersion.crc32(contents), loop.wallMicros() / 1000);
+            KeyVersion entry = new KeyVersion(
+                    key, version, contents.length, checksum, KeyVersion.crc32(contents), loop.wallMicros() / 1000);
             return spread(List.of(entry), (token, held) -> new StoreWrite(token, held, contents))
                     .thenApply(done -> entry);
         });

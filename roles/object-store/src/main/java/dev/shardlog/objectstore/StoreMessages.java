@@ -24,7 +24,14 @@ final class StoreMessages {
      * @param unidentified the versions of its damaged files that may hold an object of which it knows nothing
      */
     record Standing(
-            int node, int nodes, long token, boolean caughtUp, boolean blank, long clock, long horizon, List<Long> unidentified) {}
+            int node,
+            int nodes,
+            long token,
+            boolean caughtUp,
+            boolean blank,
+            long clock,
+            long horizon,
+            List<Long> unidentified) {}
 
     /** Stores one new object, or any number of new tombstones, of one version. */
     @WireName("store.write")

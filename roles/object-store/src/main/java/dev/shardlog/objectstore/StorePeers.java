@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** The store's nodes, by number and including this one: which of them hold a key, and how to call them. */
 final class StorePeers {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
- private static final String MISLISTED = "mislisted";
+    private static final String MISLISTED = "mislisted";
 
     private final Loop loop;
     private final Network network;
@@ -114,7 +114,8 @@ final class StorePeers {
         }
         if (proof instanceof Standing standing && standing.nodes() != count()) {
             throw Failure.unknown("the object store at " + address(node) + " lists " + standing.nodes()
-                    + " processes, and this one " + count()).as(MISLISTED);
+                            + " processes, and this one " + count())
+                    .as(MISLISTED);
         }
         return answer;
     }

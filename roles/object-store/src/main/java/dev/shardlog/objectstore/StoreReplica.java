@@ -75,7 +75,8 @@ final class StoreReplica {
     }
 
     Standing standing() {
-        return new Standing(peers.self(), peers.count(), token, caughtUp, local.isBlank(), clock(), local.horizon(), unidentified);
+        return new Standing(
+                peers.self(), peers.count(), token, caughtUp, local.isBlank(), clock(), local.horizon(), unidentified);
     }
 
     /** Finds the damaged files that the entries now here do not explain, and tells peers of them until caught up. */

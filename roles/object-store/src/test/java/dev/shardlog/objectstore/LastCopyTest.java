@@ -35,8 +35,13 @@ class LastCopyTest {
     private void putOnOneNode(int node, byte[] contents) {
         LocalObjects local = store.nodes[node].local();
         int checksum = Bytes.crc32c(contents, 0, contents.length);
-        KeyVersion entry =
-                new KeyVersion("a", store.nodes[0].local().get("a").version() + 5, contents.length, checksum, KeyVersion.crc32(contents), 0);
+        KeyVersion entry = new KeyVersion(
+                "a",
+                store.nodes[0].local().get("a").version() + 5,
+                contents.length,
+                checksum,
+                KeyVersion.crc32(contents),
+                0);
         world.await(local.add(List.of(entry), contents, false));
     }
 

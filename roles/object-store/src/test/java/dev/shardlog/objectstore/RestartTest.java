@@ -93,7 +93,8 @@ class RestartTest {
                 new KeyVersion("Aa", 2, 1, 1, 1, 1),
                 new KeyVersion("Aa", 1, 2, 1, 1, 1),
                 new KeyVersion("Aa", 1, 1, 2, 1, 1),
-                new KeyVersion("Aa", 1, 1, 1, 2, 1), new KeyVersion("Aa", 1, 1, 1, 1, 2));
+                new KeyVersion("Aa", 1, 1, 1, 2, 1),
+                new KeyVersion("Aa", 1, 1, 1, 1, 2));
         assertThat(entries.stream().map(entry -> Summary.digest(List.of(entry))))
                 .doesNotHaveDuplicates()
                 .doesNotContain(Summary.digest(List.of()));
